@@ -1,0 +1,59 @@
+// The catalog client.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "catalog/operation.h"
+#include "common/config.h"
+#include "common/json.h"
+
+namespace fta::catalog {
+
+// How far one node has seen the catalog advance. A catalog that is behind this was restored from a backup (R7).
+struct CatalogPosition {
+  int64_t transaction_id = 0;
+  int64_t heartbeat_count = 0;
+  FTA_FIELDS(CatalogPosition, transaction_id, heartbeat_count)
+};
+
+struct CatalogOptions {
+  std::string node_name;  // Empty for a tool.
+  CatalogPosition seen_position;
+  // Called when the catalog is another cluster's, is behind seen_position, or has been halted. Calls then fail with
+  // `halted`.
+  std::function<void(const Error&)> on_halt;
+};
+
+// Thread-safe. Connects on demand, follows the primary, and applies missing migrations.
+class Catalog {
+ public:
+  explicit Catalog(const ClusterConfig& config, CatalogOptions options = {});
+  ~Catalog();
+
+  // Blocks until `operation` has committed on the primary and its synchronous standby, retrying through failovers for
+  // `timeout_s` (default: catalog_wait_s). After the error `unavailable` the outcome is unknown, and the operation can
+  // still commit later; after any other error it has changed nothing. Strings must be valid UTF-8 without NUL.
+  template <class Operation>
+  Result<typename Operation::Response> call(const Operation& operation, std::optional<double> timeout_s = {}) {
+    const json::value response =
+        FTA_TRY(call_function(Operation::kFunction, Operation::kLane, format_json(operation), timeout_s));
+    return from_json<typename Operation::Response>(response);
+  }
+
+  Result<json::value> call_function(const std::string& function, Lane lane, std::string request,
+                                    std::optional<double> timeout_s = {});
+
+  CatalogPosition get_position() const;
+  void record_heartbeat_count(int64_t heartbeat_count);
+
+  // Makes current and future calls fail with `unavailable`, so that the process's threads can be joined.
+  void shut_down();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace fta::catalog

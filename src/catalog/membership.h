@@ -1,0 +1,58 @@
+// One process's place in the cluster: its catalog client, incarnation, lease and view of the other nodes.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "catalog/catalog.h"
+#include "catalog/node_operations.h"
+#include "common/file.h"
+
+namespace fta::catalog {
+
+// Thread-safe. Terminates the process with kHaltExitStatus when it must not go on (R7), or has been superseded.
+class Membership {
+ public:
+  static constexpr int kHaltExitStatus = 3;
+
+  // Locks node.data_directory, checks its node.json against the catalog, registers and starts the heartbeat. Waits for
+  // as long as the catalog is unavailable.
+  static Result<std::unique_ptr<Membership>> join(const ClusterConfig& config, const NodeConfig& node);
+  ~Membership();
+
+  Catalog& catalog() { return *catalog_; }
+  NodeId node_id() const { return registration_.node_id; }
+  Incarnation incarnation() const { return registration_.incarnation; }
+  IdGenerator& ids() { return *ids_; }
+
+  // All nodes, as of about one heartbeat interval ago. A hint for placement and routing, never for safety.
+  std::shared_ptr<const NodeList> get_nodes() const;
+
+  // `reporter` fills in each heartbeat's report, on the heartbeat thread; it must not block. Pass nullptr before
+  // destroying what it refers to.
+  void set_reporter(std::function<void(NodeReport&)> reporter);
+
+  // Raises the alarm, halts the whole cluster and exits. For evidence that the catalog is older than this node's data.
+  [[noreturn]] void halt_cluster(const std::string& reason);
+
+ private:
+  Membership() = default;
+  void send_heartbeat();
+  Status refresh_nodes();
+
+  std::string cluster_id_;
+  std::filesystem::path state_path_;
+  File directory_lock_;
+  std::unique_ptr<Catalog> catalog_;
+  Registration registration_;
+  std::unique_ptr<IdGenerator> ids_;
+  std::mutex reporter_mutex_;
+  std::function<void(NodeReport&)> reporter_;
+  mutable std::mutex nodes_mutex_;
+  std::shared_ptr<const NodeList> nodes_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace fta::catalog

@@ -1,0 +1,125 @@
+// Node registration, leases and leadership (R5).
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "catalog/operation.h"
+#include "common/config.h"
+
+namespace fta::catalog {
+
+// A buffer node's ledger. The *_available_bytes are what each class could reserve now, counting evictable bytes.
+struct BufferReport {
+  int64_t capacity_bytes = 0;
+  int64_t used_bytes = 0;
+  int64_t ingest_bytes = 0;
+  int64_t recall_bytes = 0;
+  int64_t repack_bytes = 0;
+  int64_t ingest_available_bytes = 0;
+  int64_t recall_available_bytes = 0;
+  int64_t repack_available_bytes = 0;
+  int64_t recall_limit_bytes = 0;  // The capacity less the floors of the other classes.
+  int64_t active_stream_count = 0;
+  FTA_FIELDS(BufferReport, capacity_bytes, used_bytes, ingest_bytes, recall_bytes, repack_bytes, ingest_available_bytes,
+             recall_available_bytes, repack_available_bytes, recall_limit_bytes, active_stream_count)
+};
+
+struct NodeReport {
+  BufferReport buffer;
+  // Totals since the process started. The catalog sums them over all incarnations.
+  std::map<std::string, double> counters;
+  std::vector<std::string> alarms;
+  FTA_FIELDS(NodeReport, buffer, counters, alarms)
+};
+
+struct NodeInfo {
+  NodeId node_id;
+  std::string name;
+  Role role = Role::buffer;
+  std::string url;
+  std::string failure_domain;
+  Incarnation incarnation;
+  int64_t heartbeat_count = 0;
+  bool is_alive = false;     // Its lease has not been expired.
+  bool is_ready = false;     // A buffer node has reconciled its inventory (R8).
+  bool is_draining = false;  // Takes no new replicas, and evicts all that it can.
+  BufferReport buffer;
+  FTA_FIELDS(NodeInfo, node_id, name, role, url, failure_domain, incarnation, heartbeat_count, is_alive, is_ready,
+             is_draining, buffer)
+};
+
+struct Registration {
+  NodeId node_id;
+  Incarnation incarnation;
+  FTA_FIELDS(Registration, node_id, incarnation)
+};
+
+// Starts a new incarnation, which ends the mounts and aborts the uploads of the previous one.
+struct RegisterNode {
+  FTA_OPERATION(register_node, single, Registration)
+  std::string name;
+  Role role = Role::buffer;
+  std::string url;
+  std::string failure_domain;
+  std::string process_token;  // Random; identifies a retry.
+  FTA_FIELDS(RegisterNode, name, role, url, failure_domain, process_token)
+};
+
+struct HeartbeatCount {
+  int64_t heartbeat_count = 0;
+  FTA_FIELDS(HeartbeatCount, heartbeat_count)
+};
+
+// Keeps the lease, or renews it after expiry; mounts and uploads that the expiry ended stay ended.
+struct SendHeartbeat {
+  FTA_OPERATION(send_heartbeat, control, HeartbeatCount)
+  Incarnation incarnation;
+  NodeReport report;
+  FTA_FIELDS(SendHeartbeat, incarnation, report)
+};
+
+struct NodeList {
+  std::vector<NodeInfo> nodes;
+  Term term;
+  Incarnation leader_incarnation;  // Zero before the first election.
+  FTA_FIELDS(NodeList, nodes, term, leader_incarnation)
+};
+
+struct ListNodes {
+  FTA_OPERATION(list_nodes, control, NodeList)
+  FTA_FIELDS(ListNodes)
+};
+
+// Ends the node's mounts, aborts its uploads and starts the repair of its replicas, unless it has sent a heartbeat
+// since `heartbeat_count`.
+struct ExpireNode {
+  FTA_OPERATION(expire_node, single, Empty)
+  Term term;
+  NodeId node_id;
+  int64_t heartbeat_count = 0;
+  FTA_FIELDS(ExpireNode, term, node_id, heartbeat_count)
+};
+
+struct Leadership {
+  Term term;
+  FTA_FIELDS(Leadership, term)
+};
+
+// Takes the next term. Fails with `fenced` if another incarnation has taken one since `observed_term`.
+struct AcquireLeadership {
+  FTA_OPERATION(acquire_leadership, single, Leadership)
+  Incarnation incarnation;
+  Term observed_term;
+  FTA_FIELDS(AcquireLeadership, incarnation, observed_term)
+};
+
+// Makes every node stop, until an operator clears the halt (R7).
+struct HaltCluster {
+  FTA_OPERATION(halt_cluster, single, Empty)
+  std::string reason;
+  FTA_FIELDS(HaltCluster, reason)
+};
+
+}  // namespace fta::catalog

@@ -1,0 +1,41 @@
+// The shape of a catalog operation.
+//
+// An operation is a struct whose fields are the JSON argument of the SQL function fta.NAME(jsonb), and whose Response
+// is that function's result. Each call is one replicated transaction (R1) and is safe to repeat (R2). Times that end in
+// _at_s are Unix seconds on the catalog's clock.
+#pragma once
+
+#include "common/fields.h"
+#include "common/ids.h"
+
+namespace fta::catalog {
+
+enum class Lane {
+  batched,  // Concurrent calls share a transaction. For small, frequent requests.
+  single,   // One transaction per call.
+  bulk,     // One transaction per call, on at most half the connections. For requests with user-sized lists.
+  control,  // Never waits for a connection, and has a short attempt timeout. For leases.
+};
+
+struct Empty {
+  FTA_FIELDS(Empty)
+};
+
+struct ItemCount {
+  int64_t item_count = 0;
+  FTA_FIELDS(ItemCount, item_count)
+};
+
+// The leader's fencing token (R5). An operation with a stale Term, Incarnation or MountId fails with `fenced`.
+using Term = Id<struct TermTag>;
+
+// Who is charged for a replica's bytes in the space ledger.
+BOOST_DEFINE_ENUM_CLASS(SpaceClass, ingest, recall, repack)
+
+}  // namespace fta::catalog
+
+// Placed inside an operation struct.
+#define FTA_OPERATION(function_name, lane, ...)                             \
+  static constexpr const char* kFunction = #function_name;                  \
+  static constexpr ::fta::catalog::Lane kLane = ::fta::catalog::Lane::lane; \
+  using Response = __VA_ARGS__;

@@ -1,0 +1,117 @@
+// What a buffer node tells the catalog about its disk, and what it is told.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/operation.h"
+
+namespace fta::catalog {
+
+// uploading           registered, not committed
+// ingest              needed: the file has not reached all its tape copies
+// repack              needed: a tape copy is being rewritten
+// recall              needed: pinned
+// cached              evictable
+// spare               evictable, and another node has a replica: evict it first
+// eviction_requested  evictable, and a user asked: evict it as soon as no reader uses it
+// removed             the positive answer of R7: unlink it once no reader uses it
+// unknown             the catalog has never issued this file id: keep the data and call halt_cluster
+BOOST_DEFINE_ENUM_CLASS(ReplicaState, uploading, ingest, repack, recall, cached, spare, eviction_requested, removed,
+                        unknown)
+
+struct ReplicaKey {
+  ReplicaId replica_id;
+  FileId file_id;
+  FTA_FIELDS(ReplicaKey, replica_id, file_id)
+};
+
+struct ReplicaNotice {
+  int64_t notice_id = 0;
+  ReplicaId replica_id;
+  ReplicaState state = ReplicaState::ingest;  // At the time of the poll.
+  // True if this is the only live replica of a file that needs two. Copy it to another failure domain, and keep trying
+  // until that succeeds or a later notice says otherwise.
+  bool needs_copy = false;
+  FTA_FIELDS(ReplicaNotice, notice_id, replica_id, state, needs_copy)
+};
+
+// Deletes the confirmed notices and returns the oldest others. Every change of a replica's state after its upload
+// commit, and every publish, leaves a notice, so polls made one after another are a complete, ordered source of states.
+// Confirm a `removed` notice only when the unlink is durable, or the replica is absent.
+struct PollReplicaNotices {
+  FTA_OPERATION(poll_replica_notices, single, std::vector<ReplicaNotice>)
+  Incarnation incarnation;
+  std::vector<int64_t> confirmed_notice_ids;
+  std::vector<int64_t> deferred_notice_ids;  // Received and not yet confirmable; not returned again.
+  int limit = 5000;
+  FTA_FIELDS(PollReplicaNotices, incarnation, confirmed_notice_ids, deferred_notice_ids, limit)
+};
+
+// Returns the state of replicas found on this node's disk, in order, and first aborts their uploads if
+// `aborts_uploads`. A `removed` answer is final, provided that the upload was registered before the replica was
+// completed and that this incarnation has no PublishReplica pending for it.
+struct ResolveReplicas {
+  FTA_OPERATION(resolve_replicas, bulk, std::vector<ReplicaState>)
+  Incarnation incarnation;
+  std::vector<ReplicaKey> replicas;
+  bool aborts_uploads = false;
+  FTA_FIELDS(ResolveReplicas, incarnation, replicas, aborts_uploads)
+};
+
+struct ReplicaRecord {
+  ReplicaId replica_id;
+  FileId file_id;
+  int64_t size = 0;
+  uint32_t adler32 = 0;
+  FTA_FIELDS(ReplicaRecord, replica_id, file_id, size, adler32)
+};
+
+// One page of the replicas that the catalog records on a node, in id order.
+struct ListReplicas {
+  FTA_OPERATION(list_replicas, bulk, std::vector<ReplicaRecord>)
+  NodeId node_id;
+  ReplicaId after_replica_id;
+  int limit = 10'000;
+  FTA_FIELDS(ListReplicas, node_id, after_replica_id, limit)
+};
+
+// Removes the records of missing or corrupt replicas, and starts the repair of their files. Sends no `removed` notice:
+// what is left of the data is the node's to quarantine.
+struct ReportLostReplicas {
+  FTA_OPERATION(report_lost_replicas, single, Empty)
+  Incarnation incarnation;
+  std::vector<ReplicaKey> replicas;
+  FTA_FIELDS(ReportLostReplicas, incarnation, replicas)
+};
+
+// The inventory is reconciled, so this node's replicas count again (R8). Copies that are needed arrive as notices.
+struct MarkNodeReady {
+  FTA_OPERATION(mark_node_ready, single, Empty)
+  Incarnation incarnation;
+  FTA_FIELDS(MarkNodeReady, incarnation)
+};
+
+// Records a synced and verified replica that a recall or a copy brought to this node, finishes the recall job and
+// completes the waiting stage requests. A notice follows in every case: `removed` if the file was deleted or this node
+// already has a replica. Repeat the call until its outcome is known. Errors: digest_mismatch.
+struct PublishReplica {
+  FTA_OPERATION(publish_replica, batched, Empty)
+  Incarnation incarnation;
+  ReplicaId replica_id;
+  FileId file_id;
+  int64_t size = 0;
+  uint32_t adler32 = 0;
+  FTA_FIELDS(PublishReplica, incarnation, replica_id, file_id, size, adler32)
+};
+
+// Precondition: the node admits no new reader of these replicas. Removes the record of each one that P4 allows, and
+// returns the states in order: `removed` if it was evicted. A notice follows for each.
+struct EvictReplicas {
+  FTA_OPERATION(evict_replicas, single, std::vector<ReplicaState>)
+  Incarnation incarnation;
+  std::vector<ReplicaKey> replicas;
+  FTA_FIELDS(EvictReplicas, incarnation, replicas)
+};
+
+}  // namespace fta::catalog

@@ -1,0 +1,107 @@
+// What the leader reads and decides.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/tape_operations.h"
+
+namespace fta::catalog {
+
+// kind            key   jobs
+// recall          tape  one user's recalls; the user is empty for repack and repair
+// archive         pool  new files that can be claimed
+// repack_archive  pool  rewrites that can be claimed
+// held_archive    pool  claimed or deferred jobs of both kinds
+// pin             0     one user's pinned files
+// unarchived      0     files that have not reached all their tape copies
+BOOST_DEFINE_ENUM_CLASS(QueueKind, recall, archive, repack_archive, held_archive, pin, unarchived)
+
+struct QueueSummary {
+  QueueKind kind = QueueKind::recall;
+  int64_t key = 0;
+  std::string user;
+  int64_t job_count = 0;  // Zero: the queue is gone.
+  int64_t byte_count = 0;
+  // The rest are bounds over all jobs since the queue was last empty; oldest_at_s is exact for the claimable queues.
+  double oldest_at_s = 0;
+  int64_t max_file_bytes = 0;
+  int64_t min_position = 0;  // Recalls only, like the next two.
+  int64_t max_position = 0;
+  int64_t min_request_file_count = 0;
+  FTA_FIELDS(QueueSummary, kind, key, user, job_count, byte_count, oldest_at_s, max_file_bytes, min_position,
+             max_position, min_request_file_count)
+};
+
+struct MountInfo {
+  MountId mount_id;
+  MountKind kind = MountKind::read;
+  TapeId tape_id;
+  bool is_repack = false;
+  bool should_stop = false;
+  double created_at_s = 0;
+  FTA_FIELDS(MountInfo, mount_id, kind, tape_id, is_repack, should_stop, created_at_s)
+};
+
+struct DriveInfo {
+  DriveId drive_id;
+  LibraryId library_id;
+  bool is_usable = false;  // It is up and not faulty, and its server is alive.
+  TapeId loaded_tape_id;   // Zero if its server is dead.
+  int64_t head_position = 0;
+  DriveActivity activity = DriveActivity::idle;
+  std::optional<MountInfo> mount;
+  FTA_FIELDS(DriveInfo, drive_id, library_id, is_usable, loaded_tape_id, head_position, activity, mount)
+};
+
+struct SchedulerView {
+  int64_t tick = 0;
+  bool is_snapshot = false;  // If false, `tapes` and `queues` hold only those that changed since last_tick.
+  double now_s = 0;
+  std::vector<DriveInfo> drives;  // Always complete.
+  std::vector<TapeInfo> tapes;
+  std::vector<QueueSummary> queues;
+  FTA_FIELDS(SchedulerView, tick, is_snapshot, now_s, drives, tapes, queues)
+};
+
+// Folds the writers' deltas into the summaries. Returns a snapshot unless `last_tick` is the latest tick. Call it
+// several times a second, from one thread: status counts and pin budgets depend on it too.
+struct GetSchedulerView {
+  FTA_OPERATION(get_scheduler_view, single, SchedulerView)
+  Term term;
+  int64_t last_tick = 0;
+  FTA_FIELDS(GetSchedulerView, term, last_tick)
+};
+
+struct MountDecision {
+  DriveId drive_id;
+  TapeId tape_id;
+  MountKind kind = MountKind::read;
+  bool is_repack = false;  // A write mount claims from repack_archive first, and otherwise from archive first.
+  FTA_FIELDS(MountDecision, drive_id, tape_id, kind, is_repack)
+};
+
+// Steers new recall jobs: a job goes to the healthy copy with the lowest cost, which is this value, less 40 if the tape
+// is loaded, less 20 if it has a queue, plus 70 if it is being written. Use 1000 or more for a library with no drive.
+struct LibraryCost {
+  LibraryId library_id;
+  int read_cost = 0;
+  FTA_FIELDS(LibraryCost, library_id, read_cost)
+};
+
+// A decision that no longer applies is skipped; the next view shows what took effect.
+struct ApplyDecisions {
+  FTA_OPERATION(apply_decisions, single, Empty)
+  Term term;
+  std::vector<MountDecision> mounts;
+  std::vector<MountId> stopped_mount_ids;
+  std::vector<TapeId> repack_tape_ids;
+  std::vector<TapeId> rerouted_tape_ids;  // Moves up to 2,000 of each tape's recalls to other usable copies.
+  std::vector<LibraryCost> library_costs;
+  std::optional<std::vector<std::string>> blocked_users;  // If set, replaces the users whose recalls must wait.
+  FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, rerouted_tape_ids, library_costs,
+             blocked_users)
+};
+
+}  // namespace fta::catalog

@@ -1,0 +1,89 @@
+// Stage requests and their pins. Paths are canonical. A request id is 32 hexadecimal digits; any other string is an id
+// that was never issued. Another user's request is permission_denied; an empty `user` stands for an operator.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/operation.h"
+
+namespace fta::catalog {
+
+struct StageTarget {
+  std::string path;
+  std::string requested_path;  // The client's spelling, which polls echo. Empty if it equals `path`.
+  double pin_lifetime_s = 0;
+  std::string error;  // If set, the file fails at once with this message, and `path` only has to be unique.
+  FTA_FIELDS(StageTarget, path, requested_path, pin_lifetime_s, error)
+};
+
+// Creates the request if necessary, and adds the files that it does not have yet; submit a large request in parts.
+// Missing files, directories and empty files fail individually.
+struct StageFiles {
+  FTA_OPERATION(stage_files, bulk, Empty)
+  std::string request_id;
+  std::string user;
+  std::vector<StageTarget> files;
+  int64_t request_file_count = 0;  // Of the whole request. A shared job is charged to the user of the smaller request.
+  bool restarts_finished = false;  // Submits again the files of this request that are neither waiting nor pinned.
+  FTA_FIELDS(StageFiles, request_id, user, files, request_file_count, restarts_finished)
+};
+
+BOOST_DEFINE_ENUM_CLASS(StageState, submitted, completed, failed, cancelled)
+
+struct StageFile {
+  std::string path;  // As requested.
+  StageState state = StageState::submitted;
+  std::optional<double> finished_at_s;
+  std::string error;
+  FTA_FIELDS(StageFile, path, state, finished_at_s, error)
+};
+
+struct StagePage {
+  double created_at_s = 0;
+  std::vector<StageFile> files;
+  std::string next_cursor;  // Empty on the last page.
+  FTA_FIELDS(StagePage, created_at_s, files, next_cursor)
+};
+
+// Errors: not_found.
+struct GetStageRequest {
+  FTA_OPERATION(get_stage_request, bulk, StagePage)
+  std::string request_id;
+  std::string user;
+  std::string cursor;
+  int limit = 10'000;
+  FTA_FIELDS(GetStageRequest, request_id, user, cursor, limit)
+};
+
+// Cancels waiting files and drops pins. Errors: not_found; invalid_argument, with no change, for a path that is not in
+// the request.
+struct CancelStageFiles {
+  FTA_OPERATION(cancel_stage_files, bulk, Empty)
+  std::string request_id;
+  std::string user;
+  std::vector<std::string> paths;
+  FTA_FIELDS(CancelStageFiles, request_id, user, paths)
+};
+
+// Cancels and removes up to `limit` files. The request is gone once item_count < limit. Errors: not_found.
+struct DeleteStageRequest {
+  FTA_OPERATION(delete_stage_request, bulk, ItemCount)
+  std::string request_id;
+  std::string user;
+  int limit = 10'000;
+  FTA_FIELDS(DeleteStageRequest, request_id, user, limit)
+};
+
+// Like CancelStageFiles, but ignores unknown paths. For an id that was never issued, drops all the pins of `user` on
+// the files and asks their nodes to evict them; item_count is then the number of replicas that are to be evicted.
+struct ReleaseFiles {
+  FTA_OPERATION(release_files, single, ItemCount)
+  std::string request_id;
+  std::string user;
+  std::vector<std::string> paths;
+  FTA_FIELDS(ReleaseFiles, request_id, user, paths)
+};
+
+}  // namespace fta::catalog

@@ -1,0 +1,251 @@
+// What a tape server does in the catalog. Positions and lengths are bytes on tape, framing included; sizes are payload.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/namespace_operations.h"
+
+namespace fta::catalog {
+
+// read    serves the tape's recall queue
+// write   appends from the archive queue of the tape's pool
+// erase   discards everything after the recorded end: relabels a reclaimed tape, or removes an unrecorded tail
+// verify  reads every live segment and discards the data
+// unload  only unloads the tape, which is in the drive
+BOOST_DEFINE_ENUM_CLASS(MountKind, read, write, erase, verify, unload)
+
+BOOST_DEFINE_ENUM_CLASS(DriveActivity, idle, mount, unmount, rewind, locate, read, write, flush, wait_for_data,
+                        wait_for_catalog)
+
+struct TapeInfo {
+  TapeId tape_id;
+  std::string name;
+  LibraryId library_id;
+  PoolId pool_id;
+  int64_t capacity_bytes = 0;
+  int64_t generation = 0;    // Grows when the tape is reclaimed.
+  int64_t end_position = 0;  // The recorded end of data. Zero: this generation has no label yet.
+  int64_t live_file_count = 0;
+  int64_t live_bytes = 0;
+  int64_t dead_bytes = 0;   // Payload of deleted and rewritten files, until the relabel is recorded.
+  bool is_scratch = false;  // This generation has no segment.
+  bool is_full = false;
+  bool is_repacking = false;
+  bool is_disabled = false;
+  std::optional<int64_t> intact_length;      // If set, the segments that end after it are lost.
+  std::optional<double> oldest_delete_at_s;  // Of the dead bytes.
+  std::optional<double> tail_since_s;        // A write mount has ended since then with data after end_position.
+  std::optional<double> retry_at_s;          // A mount failed; do not mount it before this time.
+  DriveId failed_drive_id;                   // The drive of that mount.
+  double verified_at_s = 0;                  // Or when it was labelled.
+  FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, end_position, live_file_count,
+             live_bytes, dead_bytes, is_scratch, is_full, is_repacking, is_disabled, intact_length, oldest_delete_at_s,
+             tail_since_s, retry_at_s, failed_drive_id, verified_at_s)
+};
+
+struct DriveRegistration {
+  LibraryId library_id;
+  std::vector<DriveId> drive_ids;  // In the order of drive_names.
+  FTA_FIELDS(DriveRegistration, library_id, drive_ids)
+};
+
+// The first registration of a library also creates its pool and its blank tapes, named LIBRARY-000001 and upward.
+struct RegisterDrives {
+  FTA_OPERATION(register_drives, single, DriveRegistration)
+  Incarnation incarnation;
+  std::string library;
+  std::string failure_domain;
+  std::string pool;
+  int tape_count = 0;
+  int64_t tape_capacity_bytes = 0;
+  std::vector<std::string> drive_names;
+  FTA_FIELDS(RegisterDrives, incarnation, library, failure_domain, pool, tape_count, tape_capacity_bytes, drive_names)
+};
+
+struct DriveStatus {
+  DriveId drive_id;
+  int64_t sequence_number = 0;  // Grows with each status of this incarnation; the catalog ignores an older one.
+  TapeId loaded_tape_id;
+  int64_t head_position = 0;
+  DriveActivity activity = DriveActivity::idle;
+  bool is_faulty = false;  // Its server has taken it out of service after repeated errors.
+  FTA_FIELDS(DriveStatus, drive_id, sequence_number, loaded_tape_id, head_position, activity, is_faulty)
+};
+
+struct MountOrder {
+  MountId mount_id;
+  DriveId drive_id;
+  MountKind kind = MountKind::read;
+  TapeId tape_id;
+  std::string tape_name;
+  int64_t capacity_bytes = 0;
+  bool should_stop = false;  // Finish the current file, record what is written, and end the mount.
+  FTA_FIELDS(MountOrder, mount_id, drive_id, kind, tape_id, tape_name, capacity_bytes, should_stop)
+};
+
+// Stores the changed statuses and returns the mounts of this server's drives. A running mount that is absent from the
+// answer has been revoked. The answer can still list a mount that ended concurrently; mount ids only grow.
+struct SyncDrives {
+  FTA_OPERATION(sync_drives, single, std::vector<MountOrder>)
+  Incarnation incarnation;
+  std::vector<DriveStatus> statuses;
+  FTA_FIELDS(SyncDrives, incarnation, statuses)
+};
+
+struct MountedTape {
+  TapeInfo tape;
+  FileId last_file_id;  // The file whose trailer ends at end_position, or zero.
+  FTA_FIELDS(MountedTape, tape, last_file_id)
+};
+
+// Precondition: the caller holds the cartridge's lock (R6). Validates the mount and reads the end of data.
+struct BeginMount {
+  FTA_OPERATION(begin_mount, batched, MountedTape)
+  MountId mount_id;
+  FTA_FIELDS(BeginMount, mount_id)
+};
+
+// Returns the mount's claims to the queue. The tape may stay loaded. Succeeds if the mount has already ended.
+struct EndMount {
+  FTA_OPERATION(end_mount, batched, Empty)
+  MountId mount_id;
+  DriveStatus status;
+  bool is_tape_full = false;
+  bool is_tail_erased = false;  // Write and erase mounts: nothing follows the recorded end of data.
+  bool is_verified = false;     // Verify mounts: every segment was read.
+  std::string error;            // If set, the tape is not mounted again for retry_delay_s.
+  double retry_delay_s = 0;
+  FTA_FIELDS(EndMount, mount_id, status, is_tape_full, is_tail_erased, is_verified, error, retry_delay_s)
+};
+
+struct ArchiveJob {
+  FileId file_id;
+  int copy_number = 0;
+  std::string path;
+  int64_t size = 0;
+  uint32_t adler32 = 0;
+  DatasetId dataset_id;
+  int attempt_count = 0;
+  std::vector<ReplicaLocation> replicas;  // On live, reconciled nodes; can be empty.
+  FTA_FIELDS(ArchiveJob, file_id, copy_number, path, size, adler32, dataset_id, attempt_count, replicas)
+};
+
+struct ArchiveClaim {
+  std::vector<ArchiveJob> jobs;
+  bool is_tape_full = false;  // The next job does not fit in tape_free_bytes.
+  FTA_FIELDS(ArchiveClaim, jobs, is_tape_full)
+};
+
+// Claims jobs of one dataset, oldest first: `preferred_dataset_id` if it has any and no job in the queue has waited
+// longer than max_bypass_s, otherwise the dataset of the oldest job. Continues with further datasets while the claim
+// is under min_bytes. The first job is claimed even if it exceeds max_bytes.
+struct ClaimArchiveJobs {
+  FTA_OPERATION(claim_archive_jobs, batched, ArchiveClaim)
+  MountId mount_id;
+  ClaimId claim_id;  // From the IdGenerator; identifies a retry.
+  DatasetId preferred_dataset_id;
+  double max_bypass_s = 0;
+  int max_file_count = 0;
+  int64_t min_bytes = 0;
+  int64_t max_bytes = 0;
+  int64_t tape_free_bytes = 0;  // Less the jobs that are claimed and not yet written.
+  int64_t framing_bytes = 0;    // Upper bound per file, excluding path and data framing.
+  double framing_ratio = 0;     // Upper bound of framing bytes per payload byte. The path is charged twice.
+  FTA_FIELDS(ClaimArchiveJobs, mount_id, claim_id, preferred_dataset_id, max_bypass_s, max_file_count, min_bytes,
+             max_bytes, tape_free_bytes, framing_bytes, framing_ratio)
+};
+
+// Returns a claimed job whose source could not be read; it is queued again after retry_delay_s.
+struct DeferArchiveJob {
+  FTA_OPERATION(defer_archive_job, batched, Empty)
+  MountId mount_id;
+  FileId file_id;
+  int copy_number = 0;
+  double retry_delay_s = 0;
+  FTA_FIELDS(DeferArchiveJob, mount_id, file_id, copy_number, retry_delay_s)
+};
+
+struct Segment {
+  FileId file_id;
+  int copy_number = 0;
+  int64_t position = 0;  // Of the header.
+  int64_t length = 0;    // From the header to the end of the trailer.
+  int64_t size = 0;
+  uint32_t adler32 = 0;
+  bool is_damaged = false;  // ListSegments only.
+  FTA_FIELDS(Segment, file_id, copy_number, position, length, size, adler32, is_damaged)
+};
+
+// Precondition: the range is flushed. start_position must be the recorded end of data (R6); zero records the label,
+// with or without segments. A segment whose file was deleted becomes dead bytes. Errors: fenced.
+struct RecordSegments {
+  FTA_OPERATION(record_segments, batched, Empty)
+  MountId mount_id;
+  int64_t generation = 0;
+  int64_t start_position = 0;
+  int64_t end_position = 0;
+  std::vector<Segment> segments;  // In position order.
+  FTA_FIELDS(RecordSegments, mount_id, generation, start_position, end_position, segments)
+};
+
+struct RecallJob {
+  Segment segment;
+  SpaceClass space_class = SpaceClass::recall;
+  FTA_FIELDS(RecallJob, segment, space_class)
+};
+
+// The mount's queue from `start_position` on, in position order, less the jobs of blocked users. A job stays queued
+// until a buffer node publishes its file, so the caller skips the jobs that it has in progress.
+struct GetRecallJobs {
+  FTA_OPERATION(get_recall_jobs, batched, std::vector<RecallJob>)
+  MountId mount_id;
+  int64_t start_position = 0;
+  int limit = 0;
+  FTA_FIELDS(GetRecallJobs, mount_id, start_position, limit)
+};
+
+// A segment could not be read, in a read or verify mount; end a read mount after a drive error, so that the next
+// attempt uses another drive. Wrong data, or a second failure, marks the copy damaged: it is rewritten, and the job
+// moves to another copy. After six attempts the stage requests fail with a retryable error.
+struct ReportReadFailure {
+  FTA_OPERATION(report_read_failure, single, Empty)
+  MountId mount_id;
+  FileId file_id;
+  int64_t position = 0;
+  bool is_data_wrong = false;
+  std::string message;
+  FTA_FIELDS(ReportReadFailure, mount_id, file_id, position, is_data_wrong, message)
+};
+
+// The cartridge is missing, has a wrong label (intact_length 0) or is shorter than its record (R8). The tape takes no
+// more writes, and its files are rewritten. Ignored unless `generation` is current.
+struct ReportTapeLoss {
+  FTA_OPERATION(report_tape_loss, single, Empty)
+  TapeId tape_id;
+  int64_t generation = 0;
+  int64_t intact_length = 0;
+  FTA_FIELDS(ReportTapeLoss, tape_id, generation, intact_length)
+};
+
+// One page in id order: of one library, of one tape, or of all.
+struct ListTapes {
+  FTA_OPERATION(list_tapes, bulk, std::vector<TapeInfo>)
+  std::string library;
+  TapeId tape_id;
+  TapeId after_tape_id;
+  int limit = 10'000;
+  FTA_FIELDS(ListTapes, library, tape_id, after_tape_id, limit)
+};
+
+// One page of a tape's live segments in position order.
+struct ListSegments {
+  FTA_OPERATION(list_segments, batched, std::vector<Segment>)
+  TapeId tape_id;
+  int64_t start_position = 0;
+  int limit = 5000;
+  FTA_FIELDS(ListSegments, tape_id, start_position, limit)
+};
+
+}  // namespace fta::catalog

@@ -1,0 +1,124 @@
+// The configuration of one cluster, shared by all its processes. docs/configuration.md explains each key.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/result.h"
+
+namespace fta {
+
+// Keys of `--set KEY=VALUE` and of configuration files. A key's suffix (_bytes, _bytes_per_s, _s) selects the units
+// that its value can have. FTA_FIELDS takes about 50 names, so the keys are grouped in base structs.
+struct TopologySettings {
+  int catalog_members = 3;
+  int buffer_nodes = 3;
+  int schedulers = 2;
+  int libraries = 2;
+  int tape_servers = 4;
+  int drives = 8;
+  int tapes = 200;
+  int tape_copies = 2;
+  FTA_FIELDS(TopologySettings, catalog_members, buffer_nodes, schedulers, libraries, tape_servers, drives, tapes,
+             tape_copies)
+};
+
+struct CatalogSettings {
+  int catalog_connections = 8;  // Per process; opened on demand.
+  double catalog_wait_s = 30;   // How long a request waits for a catalog failover.
+  double heartbeat_interval_s = 0.5;
+  double lease_timeout_s = 3;
+  FTA_FIELDS(CatalogSettings, catalog_connections, catalog_wait_s, heartbeat_interval_s, lease_timeout_s)
+};
+
+struct HttpSettings {
+  double idle_timeout_s = 60;
+  FTA_FIELDS(HttpSettings, idle_timeout_s)
+};
+
+struct BufferSettings {
+  int64_t buffer_capacity_bytes = 4'000'000'000;  // Per node.
+  FTA_FIELDS(BufferSettings, buffer_capacity_bytes)
+};
+
+struct GatewaySettings {
+  double pin_lifetime_s = 7 * 86'400;  // For a stage request without diskLifetime.
+  FTA_FIELDS(GatewaySettings, pin_lifetime_s)
+};
+
+struct TapeSettings {
+  int64_t tape_capacity_bytes = 20'000'000'000;
+  int64_t drive_rate_bytes_per_s = 400'000'000;
+  double mount_s = 1;
+  double unmount_s = 1;
+  double full_locate_s = 2;
+  double flush_s = 0.1;
+  FTA_FIELDS(TapeSettings, tape_capacity_bytes, drive_rate_bytes_per_s, mount_s, unmount_s, full_locate_s, flush_s)
+};
+
+struct SchedulerSettings {
+  double reclaim_deadline_s = 90 * 86'400;
+  FTA_FIELDS(SchedulerSettings, reclaim_deadline_s)
+};
+
+struct MaintenanceSettings {
+  double idempotency_key_lifetime_s = 86'400;
+  double stage_request_lifetime_s = 7 * 86'400;  // Extended while a file is waiting or pinned.
+  double delete_log_lifetime_s = 365 * 86'400;
+  FTA_FIELDS(MaintenanceSettings, idempotency_key_lifetime_s, stage_request_lifetime_s, delete_log_lifetime_s)
+};
+
+struct Settings : TopologySettings,
+                  CatalogSettings,
+                  HttpSettings,
+                  BufferSettings,
+                  GatewaySettings,
+                  TapeSettings,
+                  SchedulerSettings,
+                  MaintenanceSettings {};
+
+BOOST_DEFINE_ENUM_CLASS(Role, buffer, tape, scheduler, catalog)
+
+// A directory of tape files on one machine.
+struct LibraryConfig {
+  std::string name;
+  std::string directory;
+  std::string failure_domain;
+  std::string pool;  // The pool of its initial tapes.
+  int tape_count = 0;
+  FTA_FIELDS(LibraryConfig, name, directory, failure_domain, pool, tape_count)
+};
+
+struct NodeConfig {
+  std::string name;
+  Role role = Role::buffer;
+  std::string host;            // The name or address at which other nodes and clients reach this node.
+  std::string listen_address;  // The local address to bind.
+  int port = 0;                // HTTP, or PostgreSQL for a catalog member.
+  std::string failure_domain;
+  std::string data_directory;
+  std::string library;  // Tape servers only.
+  int drive_count = 0;  // Tape servers only. The drives are named NODE-drive-INDEX.
+  FTA_FIELDS(NodeConfig, name, role, host, listen_address, port, failure_domain, data_directory, library, drive_count)
+};
+
+struct ClusterConfig {
+  std::string cluster_id;         // 32 hexadecimal digits.
+  std::string secrets_directory;  // Signing keys and TLS files.
+  std::string catalog_password;   // Of the PostgreSQL user `fta`, who owns the database `fta`.
+  Settings settings;
+  std::vector<LibraryConfig> libraries;
+  std::vector<NodeConfig> nodes;
+};
+
+// Reads the resolved configuration that `fta cluster up` wrote for `ftad`.
+Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
+
+// Returns the URL at which `node` serves HTTP, without a trailing slash.
+std::string get_node_url(const ClusterConfig& config, const NodeConfig& node);
+
+}  // namespace fta

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <string>
+
+namespace fta {
+
+// Returns 128 bits from the system's cryptographic generator, as 32 hexadecimal digits.
+std::string generate_random_id();
+
+}  // namespace fta
