@@ -1,0 +1,62 @@
+// The launcher: runs a cluster's nodes on this machine as detached processes. The program `ftad` must be beside the
+// running executable.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/config.h"
+
+namespace fta::cluster {
+
+struct UpOptions {
+  std::filesystem::path directory;       // Created if missing. An existing cluster restarts with its data.
+  std::filesystem::path config_file;     // Optional TOML file of settings.
+  std::vector<std::string> assignments;  // KEY=VALUE; they override config_file.
+  bool is_catalog_only = false;          // Starts no ftad. A later call without it starts the other nodes.
+};
+
+struct NodeStatus {
+  std::string name;
+  Role role = Role::buffer;
+  int pid = 0;  // 0 if the node is down.
+  std::string data_directory;
+  bool is_leader = false;  // The catalog primary, or the scheduler leader.
+  bool is_paused = false;
+  std::string url;  // Of ftad, or of a catalog member's Patroni.
+  std::string log_path;
+  FTA_FIELDS(NodeStatus, name, role, pid, data_directory, is_leader, is_paused, url, log_path)
+};
+
+// The content of DIRECTORY/cluster.json.
+struct ClusterStatus {
+  std::vector<std::string> endpoints;
+  std::string admin_token;
+  std::vector<std::string> library_directories;
+  std::vector<NodeStatus> nodes;
+  FTA_FIELDS(ClusterStatus, endpoints, admin_token, library_directories, nodes)
+};
+
+// Starts the nodes that are down, and returns when a write would succeed. A failure stops what this call started.
+Result<ClusterStatus> start_cluster(const UpOptions& options);
+
+// Returns when no process of the cluster is left. Keeps the data.
+Status stop_cluster(const std::filesystem::path& directory);
+
+// Asks the running processes; takes up to about 2 s if some do not answer.
+Result<ClusterStatus> get_cluster_status(const std::filesystem::path& directory);
+
+// Returns cluster.json as last written, without contacting any process.
+Result<ClusterStatus> read_cluster_status(const std::filesystem::path& directory);
+
+Result<ClusterConfig> read_cluster_config(const std::filesystem::path& directory);
+
+// Each acts on all processes of one node, and is idempotent. kill_node returns when they are dead. start_node returns
+// once the node is launched, which is before it is ready.
+Status kill_node(const std::filesystem::path& directory, const std::string& name);
+Status start_node(const std::filesystem::path& directory, const std::string& name);
+Status pause_node(const std::filesystem::path& directory, const std::string& name);
+Status resume_node(const std::filesystem::path& directory, const std::string& name);
+
+}  // namespace fta::cluster
