@@ -1,0 +1,35 @@
+// The buffer role of an ftad process: its replicas, their upkeep, and the routes that other nodes call.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "buffer/replica_client.h"
+#include "buffer/upload.h"
+
+namespace fta::buffer {
+
+// Thread-safe.
+class BufferNode {
+ public:
+  // Registers the routes, and returns once the inventory is reconciled with the catalog (R8).
+  static Result<std::unique_ptr<BufferNode>> start(node::NodeContext& context);
+  ~BufferNode();
+
+  // Places and reserves two replicas in different failure domains. `size` is empty for a chunked upload, whose
+  // reservations grow as it is written. Errors: buffer_full, too_few_nodes, too_large (no two nodes can ever hold it).
+  Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
+
+  // True if replicas of a new file could be placed in two failure domains, space permitting.
+  bool can_place_upload() const;
+
+  ReplicaClient& replica_client();
+
+ private:
+  struct Parts;
+  explicit BufferNode(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace fta::buffer

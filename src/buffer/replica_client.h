@@ -1,0 +1,81 @@
+// Reads and writes replicas anywhere in the cluster. For gateways and tape servers.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/namespace_operations.h"
+#include "common/result.h"
+
+namespace fta::node {
+struct NodeContext;
+}
+
+namespace fta::buffer {
+
+class LocalReplicas;
+class Peers;
+
+// A file as the catalog records it.
+struct FileRecord {
+  FileId file_id;
+  int64_t size = 0;
+  uint32_t adler32 = 0;
+};
+
+// The verified bytes of one range of a file. While it exists, the replica that it reads is not evicted. Not
+// thread-safe.
+class ReplicaReader {
+ public:
+  virtual ~ReplicaReader() = default;
+
+  // Returns the next part of the range (at most 1 MiB), or an empty view after its end. The view is valid until the
+  // next call. Every error is retryable.
+  virtual Result<std::string_view> read() = 0;
+};
+
+// A new replica of a file that the catalog already records. Destroying it before finish() releases the reservation and
+// stores nothing. Not thread-safe.
+class ReplicaWriter {
+ public:
+  virtual ~ReplicaWriter() = default;
+
+  // Appends `data`, which can have any length.
+  virtual Status write(std::string_view data) = 0;
+
+  // Succeeds once the receiving node has checked size and Adler-32, synced the replica and published it in the catalog.
+  // Errors: digest_mismatch if the bytes are not the file's; any other error is the buffer's fault, not the source's.
+  virtual Status finish() = 0;
+};
+
+// Thread-safe. One per process; it must outlive its readers and writers.
+class ReplicaClient {
+ public:
+  // `local` is null in a process that is not a buffer node.
+  explicit ReplicaClient(node::NodeContext& context, LocalReplicas* local = nullptr);
+  ~ReplicaClient();
+
+  // Opens bytes [offset, offset + length) of `file`, from the local replica if there is one. The reader fails over to
+  // the next of `replicas` in mid-stream. A read of the whole file also checks its Adler-32 before it returns the last
+  // part. Errors: not_on_disk if no replica exists any more (look the file up again), otherwise retryable ones.
+  Result<std::unique_ptr<ReplicaReader>> open_reader(const FileRecord& file,
+                                                     const std::vector<catalog::ReplicaLocation>& replicas,
+                                                     int64_t offset, int64_t length);
+
+  // Chooses a buffer node outside `excluded_domain` and reserves file.size bytes of `space_class` on it. Errors:
+  // buffer_full and too_few_nodes (try again later), too_large (no node can ever hold the file).
+  Result<std::unique_ptr<ReplicaWriter>> open_writer(const FileRecord& file, catalog::SpaceClass space_class,
+                                                     const std::optional<std::string>& excluded_domain = {});
+
+  Peers& peers() { return *peers_; }
+
+ private:
+  node::NodeContext& context_;
+  LocalReplicas* const local_;
+  std::unique_ptr<Peers> peers_;
+};
+
+}  // namespace fta::buffer
