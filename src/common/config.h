@@ -36,8 +36,16 @@ struct CatalogSettings {
 };
 
 struct HttpSettings {
-  double idle_timeout_s = 60;
-  FTA_FIELDS(HttpSettings, idle_timeout_s)
+  double idle_timeout_s = 60;        // Between requests, and without progress in a body.
+  int max_connections = 8192;        // Per node.
+  std::string tls_certificate_file;  // PEM. If set, every node serves HTTPS.
+  std::string tls_key_file;
+  std::string tls_ca_file;         // Verifies the nodes' certificates. Empty for the system's authorities.
+  bool allow_plaintext = false;    // Permits plain HTTP on an address other than loopback.
+  std::string token_issuers_file;  // Outside token issuers: see docs/security.md.
+  std::string log_level = "info";
+  FTA_FIELDS(HttpSettings, idle_timeout_s, max_connections, tls_certificate_file, tls_key_file, tls_ca_file,
+             allow_plaintext, token_issuers_file, log_level)
 };
 
 struct BufferSettings {

@@ -1,0 +1,48 @@
+// Who sent a request, and what the scopes of its token allow.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/result.h"
+
+namespace fta::auth {
+
+// Permission     granted by
+// read           storage.read
+// create         storage.create, storage.modify
+// modify         storage.modify
+// stage          storage.stage
+// poll           any storage scope
+// stat           any storage scope but storage.poll
+// admin          fta.admin (no path; grants no storage permission)
+// internal       fta.internal (no path; grants no storage permission)
+// authenticated  any valid token
+BOOST_DEFINE_ENUM_CLASS(Permission, read, create, modify, stage, poll, stat, admin, internal, authenticated)
+
+struct Grant {
+  Permission permission = Permission::authenticated;
+  std::string directory = "/";  // Canonical.
+};
+
+struct Principal {
+  std::string subject;  // Printable. `sub` for the cluster's own issuer, and "ISSUER#SUB" for another.
+  std::vector<Grant> grants;
+
+  // `path` must be canonical.
+  bool allows(Permission permission, std::string_view path = "/") const;
+  // True if `permission` is granted on some path.
+  bool allows_anywhere(Permission permission) const;
+  // True if `permission` is granted on `directory` or on a path below it, as needed to create or stat an ancestor.
+  bool allows_at_or_below(Permission permission, std::string_view directory) const;
+  // Like allows, but returns permission_denied.
+  Status require(Permission permission, std::string_view path = "/") const;
+};
+
+// Parses a `scope` claim, whose paths are relative to `base_directory`. Ignores unknown scopes. Returns
+// invalid_argument for a storage scope without a valid path.
+Result<std::vector<Grant>> parse_scopes(std::string_view scopes, std::string_view base_directory = "/");
+
+}  // namespace fta::auth

@@ -1,0 +1,128 @@
+// A blocking HTTP/1.1 server with one thread per connection.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <shared_mutex>
+#include <span>
+#include <stop_token>
+
+#include "common/file.h"
+#include "http/message.h"
+
+namespace fta::http {
+
+inline constexpr size_t kMaxJsonBodyBytes = 64 << 20;
+
+struct Request {
+  std::string method;
+  std::string target;  // The path and query as received.
+  std::string path;    // Percent-decoded, but neither normalized nor validated: see normalize_path.
+  Query query;
+  Headers headers;
+  std::optional<int64_t> content_length;  // Empty for a chunked body; 0 without a body.
+  bool expects_continue = false;
+
+  // Returns the decoded value of query parameter `name`, or "" if it is absent.
+  std::string_view get_parameter(std::string_view name) const {
+    const auto found = query.find(name);
+    return found == query.end() ? std::string_view() : found->second;
+  }
+};
+
+// One request and its response; used by one thread at a time. Connection failures are `unavailable` or `timeout`.
+class Exchange {
+ public:
+  virtual ~Exchange() = default;
+
+  virtual const Request& request() const = 0;
+
+  // Sends `100 Continue` if the client waits for it. The first read does this too; a response before then replaces it.
+  virtual Status accept_body() = 0;
+  // Reads at least one byte of the body, or returns 0 at its end. A truncated body is an error.
+  virtual Result<size_t> read_some(std::span<char> buffer) = 0;
+  // Fills `buffer`, or less at the end of the body.
+  Result<size_t> read(std::span<char> buffer);
+  // Returns the remaining body, or too_large.
+  Result<std::string> read_body(size_t max_bytes = kMaxJsonBodyBytes);
+  template <class T = json::value>
+  Result<T> read_json(size_t max_bytes = kMaxJsonBodyBytes) {
+    return parse_json<T>(FTA_TRY(read_body(max_bytes)));
+  }
+
+  // Starts a streamed response, chunked if `content_length` is empty. The head of a response with a length is sent with
+  // the first write or when the handler returns. In a response to HEAD, writes are optional and discarded.
+  virtual Status begin_response(int status, const Headers& headers, std::optional<int64_t> content_length) = 0;
+  virtual Status write(std::span<const std::string_view> parts) = 0;
+  Status write(std::string_view data) { return write(std::span(&data, 1)); }
+  // Writes a range of `file`, with sendfile(2) unless the connection uses TLS.
+  virtual Status write_file(const File& file, int64_t offset, int64_t size) = 0;
+  virtual bool has_begun_response() const = 0;
+
+  // Sends a complete response.
+  Status respond(const Response& response);
+  template <class T>
+  Status respond_json(const T& body, int status = 200) {
+    return respond(make_json_response(body, status));
+  }
+
+  // True if the client has closed the connection. Does not block.
+  virtual bool is_peer_closed() const = 0;
+  // Requested when the server stops.
+  virtual std::stop_token get_stop_token() const = 0;
+  // Replaces ServerOptions::io_timeout_s for the rest of this exchange.
+  virtual void set_io_timeout(double timeout_s) = 0;
+};
+
+// A returned error becomes a problem response. If the response has begun, an error (or a return short of
+// Content-Length) aborts the connection instead, so that the client detects the truncation.
+using Handler = std::function<Status(Exchange&)>;
+
+// Thread-safe: routes can be added while the server runs. What a handler refers to must outlive the server.
+class Router {
+ public:
+  // `method` "*" matches any method. A `path` that ends in "/" also matches every path below it. The longest path wins.
+  void add_route(std::string method, std::string path, Handler handler);
+  // Handles the requests whose path matches no route. The default answers 404.
+  void set_fallback(Handler handler);
+
+  Status dispatch(Exchange& exchange) const;
+
+ private:
+  using HandlersByMethod = std::map<std::string, std::shared_ptr<const Handler>, std::less<>>;
+
+  mutable std::shared_mutex mutex_;
+  std::map<std::string, HandlersByMethod, std::less<>> routes_;
+  std::shared_ptr<const Handler> fallback_;
+};
+
+struct ServerOptions {
+  std::string listen_address = "127.0.0.1";
+  int port = 0;  // 0 selects a free port.
+  int max_connections = 8192;
+  double idle_timeout_s = 60;        // Between requests.
+  double head_timeout_s = 10;        // For a TLS handshake, and from the first to the last byte of a request head.
+  double io_timeout_s = 60;          // Without progress in a body.
+  std::string tls_certificate_file;  // PEM. Empty for plain HTTP.
+  std::string tls_key_file;
+  bool allow_plaintext = false;  // Permits plain HTTP on an address other than loopback.
+  // Called after each exchange, on its thread. `status` is 0 if there was no response.
+  std::function<void(const Request& request, int status, double duration_s)> on_exchange;
+};
+
+class Server {
+ public:
+  static Result<std::unique_ptr<Server>> start(ServerOptions options, Handler handler);
+  // `router` must outlive the server.
+  static Result<std::unique_ptr<Server>> start(ServerOptions options, const Router& router) {
+    return start(std::move(options), [&router](Exchange& exchange) { return router.dispatch(exchange); });
+  }
+
+  // Shuts down every connection and waits for the handlers to return.
+  virtual ~Server() = default;
+
+  virtual int get_port() const = 0;
+  virtual size_t get_connection_count() const = 0;
+};
+
+}  // namespace fta::http
