@@ -1,0 +1,1 @@
+fta_add_module(tape LIBRARIES fta_common)
