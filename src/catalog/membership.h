@@ -1,4 +1,4 @@
-// One process's place in the cluster: its catalog client, incarnation, lease and view of the other nodes.
+// One process's membership of the cluster: its catalog client, incarnation, lease and view of the other nodes.
 #pragma once
 
 #include <functional>
@@ -40,9 +40,12 @@ class Membership {
  private:
   Membership() = default;
   void send_heartbeat();
+  void save_position();
   Status refresh_nodes();
 
   std::string cluster_id_;
+  std::string node_name_;
+  std::atomic<bool> has_save_failed_ = false;
   std::filesystem::path state_path_;
   File directory_lock_;
   std::unique_ptr<Catalog> catalog_;

@@ -78,7 +78,7 @@ struct MountDecision {
   DriveId drive_id;
   TapeId tape_id;
   MountKind kind = MountKind::read;
-  bool is_repack = false;  // A write mount claims from repack_archive first, and otherwise from archive first.
+  bool is_repack = false;  // A write mount claims only from repack_archive if set, and otherwise only from archive.
   FTA_FIELDS(MountDecision, drive_id, tape_id, kind, is_repack)
 };
 

@@ -18,7 +18,7 @@ CREATE TABLE scheduler_state (
   tick bigint NOT NULL DEFAULT 0,
   ticked_at_s float8 NOT NULL DEFAULT 0,
   uptime_s float8 NOT NULL DEFAULT 0,  -- Time with a leader. It never jumps, so it can expire idempotency keys.
-  pin_budget_bytes bigint NOT NULL DEFAULT 0,
+  pin_budget_bytes bigint,  -- Null until a buffer node has reported.
   blocked_users text[] NOT NULL DEFAULT '{}'
 );
 INSERT INTO scheduler_state DEFAULT VALUES;
@@ -127,7 +127,9 @@ CREATE INDEX ON request_outcomes (is_client_key, uptime_s);
 CREATE TABLE uploads (
   file_id bigint PRIMARY KEY,  -- Its high bits are the gateway's incarnation.
   replica_ids bigint[] NOT NULL,
-  node_ids int[] NOT NULL
+  node_ids int[] NOT NULL,
+  is_aborted boolean NOT NULL,  -- The row stays for a while, so that a delayed duplicate cannot register it again.
+  uptime_s float8 NOT NULL
 );
 
 CREATE TABLE replicas (
@@ -173,7 +175,8 @@ CREATE TABLE tapes (
   verified_at_s float8 NOT NULL DEFAULT 0
 ) WITH (fillfactor = 50);
 
--- The sweep that turns a repacking tape's segments into jobs. It restarts, ever more slowly, while any remain.
+-- The sweep that turns a repacking tape's segments, or any tape's damaged ones, into jobs. It restarts, ever more
+-- slowly, while any remain.
 CREATE TABLE repack_cursors (
   tape_id int PRIMARY KEY,
   start_position bigint NOT NULL DEFAULT 0,
@@ -237,7 +240,9 @@ CREATE TABLE archive_jobs (
   PRIMARY KEY (file_id, copy_number)
 );
 CREATE INDEX ON archive_jobs (pool_id, is_repack, created_at_s) WHERE mount_id IS NULL AND retry_at_s IS NULL;
-CREATE INDEX ON archive_jobs (dataset_id, pool_id, is_repack, file_id) WHERE mount_id IS NULL AND retry_at_s IS NULL;
+-- The expressions keep a query for one of these two indexes from matching the other.
+CREATE INDEX ON archive_jobs (dataset_id, (pool_id + 0), is_repack, (created_at_s + 0))
+  WHERE mount_id IS NULL AND retry_at_s IS NULL;
 CREATE INDEX ON archive_jobs (mount_id, claim_id) WHERE mount_id IS NOT NULL;
 CREATE INDEX ON archive_jobs (retry_at_s) WHERE retry_at_s IS NOT NULL;
 

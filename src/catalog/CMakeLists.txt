@@ -1,0 +1,16 @@
+find_package(PostgreSQL REQUIRED)
+fta_add_module(catalog LIBRARIES fta_common PostgreSQL::PostgreSQL)
+
+# Compiles the SQL files into the program, in name order.
+foreach(group migrations functions)
+  file(GLOB sql_files CONFIGURE_DEPENDS ${group}/*.sql)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${sql_files})
+  set(literals "")
+  foreach(sql_file ${sql_files})
+    file(READ ${sql_file} sql)
+    string(APPEND literals "R\"fta_sql(${sql})fta_sql\",\n")
+  endforeach()
+  file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/${group}.tmp "${literals}")
+  file(COPY_FILE ${CMAKE_CURRENT_BINARY_DIR}/${group}.tmp ${CMAKE_CURRENT_BINARY_DIR}/${group}.inc ONLY_IF_DIFFERENT)
+endforeach()
+target_include_directories(fta_catalog PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,113 @@
+#include "catalog/connection.h"
+
+#include <libpq-fe.h>
+#include <poll.h>
+
+#include <boost/algorithm/string/trim.hpp>
+
+namespace fta::catalog {
+namespace {
+
+constexpr int kPollIntervalMs = 50;
+
+std::string get_field(const PGresult* result, int field) {
+  const char* value = PQresultErrorField(result, field);
+  return value == nullptr ? "" : value;
+}
+
+// A lost connection has no SQLSTATE. The classes are connection (08), read-only transaction (25), deadlock and
+// serialization (40), resources (53), lock timeout (55), shutdown (57) and I/O (58).
+bool is_transient(const std::string& sql_state) {
+  return sql_state.empty() ||
+         std::string_view("08 25 40 53 55 57 58").find(sql_state.substr(0, 2)) != std::string::npos;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Connection>> Connection::open(const std::map<std::string, std::string>& parameters,
+                                                     const AbandonCheck& should_abandon) {
+  std::vector<const char*> keywords;
+  std::vector<const char*> values;
+  for (const auto& [keyword, value] : parameters) {
+    keywords.push_back(keyword.c_str());
+    values.push_back(value.c_str());
+  }
+  keywords.push_back(nullptr);
+  std::unique_ptr<Connection> self(new Connection);
+  self->connection_ = PQconnectStartParams(keywords.data(), values.data(), 0);
+  PostgresPollingStatusType state =
+      PQstatus(self->connection_) == CONNECTION_BAD ? PGRES_POLLING_FAILED : PGRES_POLLING_WRITING;
+  while (state != PGRES_POLLING_OK) {
+    if (state == PGRES_POLLING_FAILED) return self->make_connection_error();
+    FTA_TRY(self->wait_for_socket(state == PGRES_POLLING_READING ? POLLIN : POLLOUT, should_abandon));
+    state = PQconnectPoll(self->connection_);
+  }
+  if (PQsetnonblocking(self->connection_, 1) != 0) return self->make_connection_error();
+  PQsetNoticeReceiver(
+      self->connection_,
+      [](void* warning, const PGresult* notice) {
+        if (get_field(notice, PG_DIAG_SEVERITY_NONLOCALIZED) != "WARNING") return;
+        *static_cast<std::string*>(warning) = get_field(notice, PG_DIAG_MESSAGE_PRIMARY);
+      },
+      &self->warning_);
+  return self;
+}
+
+Connection::~Connection() { PQfinish(connection_); }
+
+tl::unexpected<Error> Connection::make_connection_error() const {
+  const std::string_view message = PQerrorMessage(connection_);
+  return make_error(ErrorCode::unavailable, "{}", message.substr(0, message.find('\n')));
+}
+
+Status Connection::wait_for_socket(short events, const AbandonCheck& should_abandon) const {
+  pollfd socket{.fd = PQsocket(connection_), .events = events};
+  if (socket.fd < 0) return make_connection_error();
+  while (::poll(&socket, 1, kPollIntervalMs) <= 0) {
+    if (should_abandon())
+      return make_error(ErrorCode::unavailable, "no answer from {}:{}", PQhost(connection_), PQport(connection_));
+  }
+  return {};
+}
+
+Status Connection::wait_for_result(const AbandonCheck& should_abandon) {
+  while (true) {
+    const int unsent = PQflush(connection_);
+    if (unsent < 0) return make_connection_error();
+    if (unsent == 0 && PQisBusy(connection_) == 0) return {};
+    FTA_TRY(wait_for_socket(unsent > 0 ? POLLIN | POLLOUT : POLLIN, should_abandon));
+    if (PQconsumeInput(connection_) == 0) return make_connection_error();
+  }
+}
+
+Result<std::string> Connection::execute(const std::string& sql, const std::vector<const char*>& parameters,
+                                        const AbandonCheck& should_abandon) {
+  warning_.clear();
+  const int is_sent = parameters.empty()
+                          ? PQsendQuery(connection_, sql.c_str())
+                          : PQsendQueryParams(connection_, sql.c_str(), static_cast<int>(parameters.size()), nullptr,
+                                              parameters.data(), nullptr, nullptr, 0);
+  if (is_sent == 0) return make_connection_error();
+  // The rows can arrive before the commit. Only the end of all results confirms it.
+  Result<std::string> outcome;
+  while (true) {
+    FTA_TRY(wait_for_result(should_abandon));
+    const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQgetResult(connection_), PQclear);
+    if (!result) break;
+    if (PQresultStatus(result.get()) == PGRES_FATAL_ERROR) {
+      const std::string sql_state = get_field(result.get(), PG_DIAG_SQLSTATE);
+      has_primary_ = !sql_state.starts_with("25") && !sql_state.starts_with("57");
+      outcome = make_error(is_transient(sql_state) ? ErrorCode::unavailable : ErrorCode::internal, "{}",
+                           boost::trim_copy(std::string(PQresultErrorMessage(result.get()))));
+    } else if (outcome && PQntuples(result.get()) > 0) {
+      outcome->assign(PQgetvalue(result.get(), 0, 0), PQgetlength(result.get(), 0, 0));
+    }
+  }
+  if (!warning_.empty()) return make_error(ErrorCode::unavailable, "outcome unknown: {}", warning_);
+  if (outcome && !is_reusable()) return make_connection_error();
+  return outcome;
+}
+
+bool Connection::is_reusable() const { return has_primary_ && PQtransactionStatus(connection_) == PQTRANS_IDLE; }
+
+}  // namespace fta::catalog

@@ -1,0 +1,49 @@
+// One libpq connection, with waits that the caller can abandon.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+struct pg_conn;
+
+namespace fta::catalog {
+
+// Polled several times a second during a wait.
+using AbandonCheck = std::function<bool()>;
+
+// Not thread-safe.
+class Connection {
+ public:
+  // `parameters` are libpq's connection keywords.
+  static Result<std::unique_ptr<Connection>> open(const std::map<std::string, std::string>& parameters,
+                                                  const AbandonCheck& should_abandon);
+  ~Connection();
+
+  // Runs `sql` as one transaction, and returns the first value of its last result once it has committed. Without
+  // `parameters` it can have several statements. An abandoned query is never cancelled, because a cancelled commit
+  // reports success without being replicated (R1). Errors:
+  //   unavailable  the outcome is unknown, or a repeat can succeed
+  //   internal     the transaction was rolled back, and would be again
+  Result<std::string> execute(const std::string& sql, const std::vector<const char*>& parameters,
+                              const AbandonCheck& should_abandon);
+
+  // False if it is broken, is still busy with an abandoned query, or no longer leads to a primary.
+  bool is_reusable() const;
+
+ private:
+  Connection() = default;
+  Status wait_for_socket(short events, const AbandonCheck& should_abandon) const;
+  Status wait_for_result(const AbandonCheck& should_abandon);
+  tl::unexpected<Error> make_connection_error() const;
+
+  pg_conn* connection_ = nullptr;
+  std::string warning_;
+  bool has_primary_ = true;
+};
+
+}  // namespace fta::catalog

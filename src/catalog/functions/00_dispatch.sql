@@ -1,0 +1,107 @@
+-- The entry point of every transaction, and what all operations share. Files are loaded in name order.
+
+-- Calls fta.FUNCTION_NAME for each request, after fta.lock_for_FUNCTION_NAME if a batch has one, and returns
+-- [transaction id, response...]. The settings pin every plan to index lookups, because a plan that is cached while a
+-- queue is empty must still be good when it has millions of rows.
+CREATE FUNCTION execute_batch(function_name text, requests jsonb, requires_standby boolean) RETURNS text
+LANGUAGE plpgsql
+SET search_path = fta, public SET plan_cache_mode = force_generic_plan SET jit = off SET lock_timeout = '20s'
+SET enable_seqscan = off SET enable_bitmapscan = off SET enable_hashjoin = off SET enable_mergejoin = off
+SET max_parallel_workers_per_gather = 0 SET work_mem = '64MB' AS $$
+DECLARE responses text;
+BEGIN
+  IF requires_standby AND current_setting('synchronous_standby_names') = '' THEN
+    RAISE cannot_connect_now USING MESSAGE = 'the primary has no synchronous standby';
+  END IF;
+  IF jsonb_array_length(requests) > 1 AND to_regproc('lock_for_' || function_name) IS NOT NULL THEN
+    EXECUTE format('SELECT fta.%I($1)', 'lock_for_' || function_name) USING requests;
+  END IF;
+  EXECUTE format('SELECT string_agg(fta.%I(request)::text, '','') FROM jsonb_array_elements($1) request', function_name)
+    INTO responses USING requests;
+  -- R1: this WAL record makes the commit wait for the standby, even if the batch only read.
+  SET LOCAL synchronous_commit = on;
+  PERFORM pg_logical_emit_message(true, 'fta', '');
+  RETURN '[' || pg_current_xact_id() || ',' || responses || ']';
+END $$;
+
+-- An expected failure is a value, not an exception, so that the rest of the batch commits. Return it before any change.
+CREATE FUNCTION fail(code text, message text) RETURNS jsonb LANGUAGE sql STABLE
+RETURN jsonb_build_object('error_code', code, 'error_message', message);
+
+CREATE FUNCTION fail_fenced(token text) RETURNS jsonb LANGUAGE sql STABLE
+RETURN fail('fenced', 'the ' || token || ' has been revoked');
+
+CREATE FUNCTION count_items(item_count bigint) RETURNS jsonb LANGUAGE sql STABLE
+RETURN jsonb_build_object('item_count', item_count);
+
+CREATE FUNCTION get_time() RETURNS float8 LANGUAGE sql STABLE RETURN date_part('epoch', statement_timestamp());
+
+CREATE FUNCTION get_uptime() RETURNS float8 LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT uptime_s FROM scheduler_state);
+END $$;
+
+-- The values that a JSON path selects, such as '$.replicas[*].file_id'.
+CREATE FUNCTION select_ids(document jsonb, selector jsonpath) RETURNS bigint[] LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT jsonb_path_query(document, selector)::bigint);
+END $$;
+
+CREATE FUNCTION to_text_array(elements jsonb) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT jsonb_array_elements_text(elements));
+END $$;
+
+-- R5: each of the next three checks a fencing token and locks it until the commit.
+CREATE FUNCTION lock_term(request jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM leader WHERE term = (request->>'term')::bigint FOR SHARE;
+  RETURN FOUND;
+END $$;
+
+-- Returns the node id, or null.
+CREATE FUNCTION lock_incarnation(request jsonb) RETURNS int LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT node_id FROM nodes WHERE incarnation = (request->>'incarnation')::bigint FOR SHARE);
+END $$;
+
+CREATE FUNCTION lock_mount(request jsonb) RETURNS mounts LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT mounts FROM mounts WHERE mount_id = (request->>'mount_id')::bigint FOR SHARE);
+END $$;
+
+-- R4: callers re-check their condition in a later statement. Returns the ids of the files that exist.
+CREATE FUNCTION lock_files(file_ids bigint[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(SELECT file_id FROM files WHERE file_id = ANY (file_ids) ORDER BY file_id FOR UPDATE);
+END $$;
+
+CREATE FUNCTION lock_tapes(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM tapes WHERE tape_id = ANY (tape_ids) ORDER BY tape_id FOR UPDATE;
+END $$;
+
+-- R2. A request's identity is locked until the commit, so a repeat waits for the first attempt and sees its outcome.
+CREATE FUNCTION get_request_key(request jsonb) RETURNS uuid LANGUAGE sql STABLE
+RETURN md5((request->'identity')::text)::uuid;
+
+-- Returns the first outcome of this identity, or null. `fingerprint` describes what the request does.
+CREATE FUNCTION find_outcome(request jsonb, fingerprint text) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  key uuid := get_request_key(request);
+  stored request_outcomes;
+BEGIN
+  PERFORM pg_advisory_xact_lock(uuid_hash_extended(key, 0));
+  SELECT * INTO stored FROM request_outcomes WHERE request_key = key;
+  IF stored.fingerprint <> md5(fingerprint)::uuid THEN
+    RETURN fail('invalid_argument', 'this Idempotency-Key was already used for a different request');
+  END IF;
+  RETURN stored.outcome;
+END $$;
+
+CREATE FUNCTION store_outcome(request jsonb, fingerprint text, outcome jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO request_outcomes VALUES (get_request_key(request), md5(fingerprint)::uuid, get_uptime(),
+                                       (request#>'{identity,is_client_key}')::boolean, outcome);
+  RETURN outcome;
+END $$;

@@ -1,0 +1,99 @@
+-- Walks of the name tree. The STABLE functions read one snapshot, so each walk is atomic (R9).
+
+CREATE FUNCTION is_file_id(entry_id bigint) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN entry_id >> 36 > 0;
+
+CREATE FUNCTION get_base_name(path text) RETURNS text LANGUAGE sql IMMUTABLE RETURN split_part(path, '/', -1);
+
+-- The parent of a top-level name is '', which resolves to the root.
+CREATE FUNCTION get_parent_path(path text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN left(path, -length(split_part(path, '/', -1)) - 1);
+
+CREATE FUNCTION lock_namespace(is_exclusive boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF is_exclusive THEN PERFORM pg_advisory_xact_lock(1, 1); ELSE PERFORM pg_advisory_xact_lock_shared(1, 1); END IF;
+END $$;
+
+-- entry_id is null if the path is missing. class_id and is_protected are inherited along the part that exists.
+CREATE TYPE resolution AS (entry_id bigint, class_id int, is_protected boolean, is_below_file boolean);
+
+CREATE FUNCTION resolve_path(path text) RETURNS resolution LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  result resolution;
+  component text;
+  child record;
+BEGIN
+  SELECT entry_id, class_id, is_protected, false INTO result FROM entries WHERE entry_id = 1;
+  FOREACH component IN ARRAY string_to_array(substr(path, 2), '/') LOOP
+    result.is_below_file := is_file_id(result.entry_id);
+    SELECT entry_id, class_id, is_protected INTO child FROM entries
+    WHERE parent_id = result.entry_id AND name = component;
+    result.entry_id := child.entry_id;
+    EXIT WHEN NOT FOUND;
+    result.class_id := coalesce(child.class_id, result.class_id);
+    result.is_protected := result.is_protected OR child.is_protected;
+  END LOOP;
+  RETURN result;
+END $$;
+
+-- Returns the entry id of each path, or null. Consecutive paths in one directory share its walk.
+CREATE FUNCTION resolve_paths(paths text[]) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  entry_ids bigint[] := '{}';
+  path text;
+  directory_path text;
+  directory_id bigint;
+  found_id bigint;
+BEGIN
+  FOREACH path IN ARRAY paths LOOP
+    IF get_parent_path(path) IS DISTINCT FROM directory_path THEN
+      directory_path := get_parent_path(path);
+      directory_id := (resolve_path(directory_path)).entry_id;
+    END IF;
+    SELECT entry_id INTO found_id FROM entries WHERE parent_id = directory_id AND name = get_base_name(path);
+    entry_ids := entry_ids || CASE WHEN path = '/' THEN 1 ELSE found_id END;
+  END LOOP;
+  RETURN entry_ids;
+END $$;
+
+-- Returns null unless the entry's ancestors reach the root, which is the definition of a live file.
+CREATE FUNCTION get_path(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE path text := '';
+BEGIN
+  WHILE id <> 1 LOOP
+    SELECT parent_id, '/' || name || path INTO id, path FROM entries WHERE entry_id = id;
+  END LOOP;
+  RETURN CASE WHEN path = '' THEN '/' ELSE path END;
+END $$;
+
+-- Precondition: the namespace is locked. Returns the directory's id, or null if a component is a file.
+CREATE FUNCTION create_directories(path text) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  directory_id bigint := 1;
+  child_id bigint;
+  component text;
+BEGIN
+  FOREACH component IN ARRAY string_to_array(substr(path, 2), '/') LOOP
+    LOOP
+      SELECT entry_id INTO child_id FROM entries WHERE parent_id = directory_id AND name = component;
+      EXIT WHEN FOUND;
+      PERFORM insert_entry(nextval('directory_ids'), directory_id, component);
+    END LOOP;
+    IF is_file_id(child_id) THEN RETURN NULL; END IF;
+    directory_id := child_id;
+  END LOOP;
+  RETURN directory_id;
+END $$;
+
+-- Returns false if the name is taken.
+CREATE FUNCTION insert_entry(id bigint, directory_id bigint, entry_name text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO entries (entry_id, parent_id, name, is_directory, created_at_s)
+  VALUES (id, directory_id, entry_name, NOT is_file_id(id), get_time()) ON CONFLICT (parent_id, name) DO NOTHING;
+  RETURN FOUND;
+END $$;
+
+CREATE FUNCTION fail_not_found(path text) RETURNS jsonb LANGUAGE sql STABLE
+RETURN fail('not_found', path || ' does not exist');
+
+CREATE FUNCTION fail_protected(path text) RETURNS jsonb LANGUAGE sql STABLE
+RETURN fail('protected_directory', path || ' is in, or contains, a directory that an operator has protected');

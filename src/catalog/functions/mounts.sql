@@ -1,0 +1,144 @@
+-- The operations of tape_operations.h on drives, mounts and whole tapes.
+
+CREATE FUNCTION add_tapes(library libraries, pool int, tape_count int, capacity_bytes bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM libraries WHERE library_id = library.library_id FOR UPDATE;
+  INSERT INTO tapes (name, library_id, pool_id, capacity_bytes)
+  SELECT library.name || '-' || to_char(existing.count + number, 'FM9999000000'), library.library_id, pool, capacity_bytes
+  FROM (SELECT count(*) FROM tapes WHERE library_id = library.library_id) existing, generate_series(1, tape_count) number;
+END $$;
+
+CREATE FUNCTION register_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  node int := lock_incarnation(request);
+  drive_names text[] := to_text_array(request->'drive_names');
+  library libraries;
+BEGIN
+  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  INSERT INTO libraries (name, failure_domain) VALUES (request->>'library', request->>'failure_domain')
+  ON CONFLICT DO NOTHING RETURNING * INTO library;
+  IF FOUND THEN
+    INSERT INTO pools (name) VALUES (request->>'pool') ON CONFLICT DO NOTHING;
+    PERFORM add_tapes(library, pool_id, (request->>'tape_count')::int, (request->>'tape_capacity_bytes')::bigint)
+    FROM pools WHERE name = request->>'pool';
+  END IF;
+  SELECT * INTO library FROM libraries WHERE name = request->>'library';
+  DELETE FROM drives WHERE node_id = node AND name <> ALL (drive_names);
+  INSERT INTO drives (name, node_id, library_id) SELECT unnest(drive_names), node, library.library_id
+  ON CONFLICT (name) DO UPDATE SET node_id = node, library_id = library.library_id;
+  RETURN jsonb_build_object('library_id', library.library_id, 'drive_ids', ARRAY(
+    SELECT (SELECT drive_id FROM drives WHERE name = drive_name) FROM unnest(drive_names) drive_name));
+END $$;
+
+CREATE FUNCTION store_drive_status(status jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE drives SET sequence_number = (status->>'sequence_number')::bigint, loaded_tape_id = (status->>'loaded_tape_id')::int,
+                    head_position = (status->>'head_position')::bigint, activity = status->>'activity',
+                    is_faulty = (status->'is_faulty')::boolean
+  WHERE drive_id = (status->>'drive_id')::int AND sequence_number < (status->>'sequence_number')::bigint;
+END $$;
+
+CREATE FUNCTION sync_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE node int := lock_incarnation(request);
+BEGIN
+  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  PERFORM store_drive_status(status) FROM jsonb_array_elements(request->'statuses') status ORDER BY status->'drive_id';
+  RETURN to_jsonb(ARRAY(
+    SELECT (SELECT jsonb_build_object(
+              'mount_id', mount_id, 'drive_id', drive_id, 'kind', kind, 'tape_id', tape_id, 'tape_name', name,
+              'capacity_bytes', capacity_bytes,
+              'should_stop', should_stop OR is_disabled OR (kind = 'write' AND is_repacking)
+                             OR NOT (SELECT is_up FROM drives WHERE drive_id = mounts.drive_id))
+            FROM tapes WHERE tape_id = mounts.tape_id)
+    FROM mounts WHERE node_id = node));
+END $$;
+
+CREATE FUNCTION lock_mounts_and_tapes(mount_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM lock_tapes(ARRAY(SELECT tape_id FROM mounts WHERE mount_id = ANY (mount_ids) ORDER BY mount_id FOR UPDATE));
+END $$;
+
+CREATE FUNCTION lock_for_begin_mount(requests jsonb) RETURNS void LANGUAGE sql
+RETURN lock_mounts_and_tapes(select_ids(requests, '$[*].mount_id'));
+
+CREATE FUNCTION begin_mount(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE tape tapes;
+BEGIN
+  UPDATE mounts SET has_begun = true WHERE mount_id = (request->>'mount_id')::bigint RETURNING tape_id INTO tape.tape_id;
+  IF NOT FOUND THEN RETURN fail_fenced('mount'); END IF;
+  SELECT * INTO tape FROM tapes WHERE tape_id = tape.tape_id FOR UPDATE;
+  RETURN jsonb_build_object('tape', tape, 'last_file_id', tape.last_file_id);
+END $$;
+
+-- Revokes the mounts and returns their claims to the queue. What they wrote after the recorded end is to be erased.
+CREATE FUNCTION remove_mounts(mount_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE written_tape_ids int[];
+BEGIN
+  PERFORM lock_mounts_and_tapes(mount_ids);
+  WITH removed AS (DELETE FROM mounts WHERE mount_id = ANY (mount_ids) RETURNING *)
+  SELECT array_agg(tape_id) INTO written_tape_ids FROM removed WHERE kind = 'write' AND has_begun;
+  IF written_tape_ids IS NOT NULL THEN
+    UPDATE tapes SET tail_since_s = coalesce(tail_since_s, get_time()) WHERE tape_id = ANY (written_tape_ids);
+    UPDATE archive_jobs SET mount_id = NULL, claim_id = NULL WHERE mount_id = ANY (mount_ids);
+  END IF;
+END $$;
+
+CREATE FUNCTION lock_for_end_mount(requests jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM lock_for_begin_mount(requests);
+  PERFORM FROM drives WHERE drive_id = ANY (select_ids(requests, '$[*].status.drive_id ? (@ != null)')::int[])
+  ORDER BY drive_id FOR UPDATE;
+END $$;
+
+CREATE FUNCTION end_mount(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  mount mounts;
+  has_failed boolean := request->>'error' <> '';
+BEGIN
+  SELECT * INTO mount FROM mounts WHERE mount_id = (request->>'mount_id')::bigint FOR UPDATE;
+  IF NOT FOUND THEN RETURN '{}'; END IF;
+  PERFORM remove_mounts(ARRAY[mount.mount_id]);
+  UPDATE tapes SET is_full = is_full OR ((request->'is_tape_full')::boolean AND NOT is_scratch),
+                   tail_since_s = CASE WHEN NOT (request->'is_tail_erased')::boolean THEN tail_since_s END,
+                   verified_at_s = CASE WHEN (request->'is_verified')::boolean THEN get_time() ELSE verified_at_s END,
+                   retry_at_s = CASE WHEN has_failed THEN get_time() + (request->'retry_delay_s')::float8 END,
+                   failed_drive_id = CASE WHEN has_failed THEN mount.drive_id END
+  WHERE tape_id = mount.tape_id AND mount.kind <> 'unload';
+  PERFORM store_drive_status(request->'status');
+  RETURN '{}';
+END $$;
+
+-- Starts, or restarts, the sweep that rewrites a tape's segments.
+CREATE FUNCTION start_sweep(id int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO repack_cursors (tape_id) VALUES (id)
+  ON CONFLICT (tape_id) DO UPDATE SET start_position = 0, sweep_count = 0, resume_at_uptime_s = 0;
+END $$;
+
+CREATE FUNCTION start_repack(id int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tapes SET is_repacking = true WHERE tape_id = id AND NOT is_repacking AND NOT is_scratch;
+  IF FOUND THEN PERFORM start_sweep(id); END IF;
+END $$;
+
+CREATE FUNCTION report_tape_loss(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE new_length bigint := request->>'intact_length';
+BEGIN
+  UPDATE tapes SET intact_length = new_length, is_repacking = true
+  WHERE tape_id = (request->>'tape_id')::int AND generation = (request->>'generation')::bigint
+        AND new_length < coalesce(intact_length, end_position);
+  IF FOUND THEN PERFORM start_sweep((request->>'tape_id')::int); END IF;
+  RETURN '{}';
+END $$;
+
+CREATE FUNCTION list_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  library int := (SELECT library_id FROM libraries WHERE name = request->>'library');
+  first_id int := coalesce((request->>'tape_id')::int, (request->>'after_tape_id')::int + 1, 0);
+  last_id int := coalesce((request->>'tape_id')::int, 2147483647);
+BEGIN
+  RETURN to_jsonb(ARRAY(SELECT tapes FROM tapes
+                        WHERE tape_id BETWEEN first_id AND last_id AND (request->>'library' = '' OR library_id = library)
+                        ORDER BY tape_id LIMIT (request->>'limit')::int));
+END $$;

@@ -1,0 +1,65 @@
+-- The operations of tape_operations.h that read and verify mounts use.
+
+CREATE FUNCTION describe_segment(segment segments) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_build_object('file_id', file_id, 'copy_number', segment.copy_number, 'position', segment.position,
+                                    'length', segment.length, 'size', size, 'adler32', adler32, 'is_damaged', segment.is_damaged)
+          FROM files WHERE file_id = segment.file_id);
+END $$;
+
+CREATE FUNCTION list_segments(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  id int := request->>'tape_id';
+  start_position bigint := request->>'start_position';
+BEGIN
+  RETURN to_jsonb(ARRAY(SELECT describe_segment(segments) FROM segments WHERE tape_id = id AND position >= start_position
+                        ORDER BY position LIMIT (request->>'limit')::int));
+END $$;
+
+-- It changes nothing, so it checks the mount without a lock.
+CREATE FUNCTION get_recall_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  id int := (SELECT tape_id FROM mounts WHERE mount_id = (request->>'mount_id')::bigint);
+  start_position bigint := request->>'start_position';
+  blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
+BEGIN
+  IF id IS NULL THEN RETURN fail_fenced('mount'); END IF;
+  RETURN to_jsonb(ARRAY(
+    SELECT jsonb_build_object('space_class', CASE user_name WHEN '' THEN 'repack' ELSE 'recall' END, 'segment', (
+             SELECT describe_segment(segments) FROM segments
+             WHERE file_id = job.file_id AND tape_id + 0 = id AND position + 0 = job.position))
+    FROM recall_jobs job WHERE tape_id = id AND position >= start_position AND user_name <> ALL (blocked_users)
+    ORDER BY position LIMIT (request->>'limit')::int));
+END $$;
+
+CREATE FUNCTION report_read_failure(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  mount mounts := lock_mount(request);
+  file files;
+  segment segments;
+  failure_count int;
+BEGIN
+  IF mount.mount_id IS NULL THEN RETURN fail_fenced('mount'); END IF;
+  SELECT * INTO file FROM files WHERE file_id = (request->>'file_id')::bigint FOR UPDATE;
+  SELECT * INTO segment FROM segments
+  WHERE file_id = file.file_id AND tape_id + 0 = mount.tape_id AND position + 0 = (request->>'position')::bigint;
+  IF NOT FOUND THEN RETURN '{}'; END IF;
+  UPDATE recall_jobs SET attempt_count = attempt_count + 1, failed_mount_id = mount.mount_id
+  WHERE file_id = file.file_id AND failed_mount_id IS DISTINCT FROM mount.mount_id RETURNING attempt_count INTO failure_count;
+  -- One error can be the drive's fault, so the copy is blamed only for the second.
+  IF (request->'is_data_wrong')::boolean OR failure_count % 2 = 0
+     OR (mount.kind = 'verify' AND (SELECT failed_drive_id IS NOT NULL FROM tapes WHERE tape_id = mount.tape_id)) THEN
+    IF NOT segment.is_damaged THEN
+      UPDATE segments SET is_damaged = true WHERE file_id = file.file_id AND copy_number = segment.copy_number;
+      PERFORM start_sweep(mount.tape_id);
+    END IF;
+    IF failure_count IS NOT NULL THEN PERFORM queue_recall(file, true); END IF;
+    PERFORM reconcile_file(file.file_id);
+  END IF;
+  IF failure_count >= 6 THEN
+    DELETE FROM recall_jobs WHERE file_id = file.file_id;
+    PERFORM fail_stage_files(ARRAY[file.file_id], format('the recall failed %s times and can be retried; last error: %s',
+                                                         failure_count, request->>'message'));
+  END IF;
+  RETURN '{}';
+END $$;

@@ -1,0 +1,132 @@
+-- See scheduler_operations.h.
+
+-- Returns the summaries that changed, those that became empty included.
+CREATE FUNCTION fold_queue_deltas() RETURNS queue_summaries[] LANGUAGE plpgsql AS $$
+DECLARE
+  changed queue_summaries[];
+  summary queue_summaries;
+BEGIN
+  WITH deltas AS (DELETE FROM queue_deltas RETURNING *), folded AS (
+    INSERT INTO queue_summaries AS old
+    SELECT kind, key, user_name, sum(job_count), sum(byte_count), min(oldest_at_s), max(max_file_bytes), min(min_position),
+           max(max_position), min(min_request_file_count)
+    FROM deltas GROUP BY kind, key, user_name
+    ON CONFLICT (kind, key, user_name) DO UPDATE
+    SET job_count = old.job_count + excluded.job_count, byte_count = old.byte_count + excluded.byte_count,
+        oldest_at_s = least(old.oldest_at_s, excluded.oldest_at_s),
+        max_file_bytes = greatest(old.max_file_bytes, excluded.max_file_bytes),
+        min_position = least(old.min_position, excluded.min_position),
+        max_position = greatest(old.max_position, excluded.max_position),
+        min_request_file_count = least(old.min_request_file_count, excluded.min_request_file_count)
+    RETURNING old AS summary)
+  SELECT coalesce(array_agg(folded.summary), '{}') INTO changed FROM folded;
+  FOREACH summary IN ARRAY changed LOOP
+    CONTINUE WHEN summary.job_count <> 0;
+    DELETE FROM queue_summaries WHERE kind = summary.kind AND key = summary.key AND user_name = summary.user_name;
+  END LOOP;
+  RETURN changed;
+END $$;
+
+CREATE FUNCTION get_oldest_archive_time(pool int, is_repack_queue boolean) RETURNS float8
+LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
+BEGIN
+  RETURN (SELECT created_at_s FROM archive_jobs
+          WHERE pool_id = pool AND is_repack = is_repack_queue AND mount_id IS NULL AND retry_at_s IS NULL
+          ORDER BY created_at_s LIMIT 1);
+END $$;
+
+CREATE FUNCTION describe_queue(summary queue_summaries) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF summary.kind IN ('archive', 'repack_archive') THEN
+    summary.oldest_at_s := coalesce(get_oldest_archive_time(summary.key::int, summary.kind = 'repack_archive'), get_time());
+  END IF;
+  RETURN to_jsonb(summary) - 'user_name' || jsonb_build_object('user', summary.user_name);
+END $$;
+
+CREATE FUNCTION get_scheduler_view(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  state scheduler_state;
+  is_snapshot boolean;
+  summaries queue_summaries[];
+  tape_ids int[];
+  live_node_ids int[] := ARRAY(SELECT node_id FROM nodes WHERE is_alive);
+BEGIN
+  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  SELECT * INTO state FROM scheduler_state FOR UPDATE;
+  is_snapshot := state.tick = 0 OR state.tick <> (request->>'last_tick')::bigint;
+  summaries := fold_queue_deltas();
+  WITH changes AS (DELETE FROM changed_tapes RETURNING tape_id) SELECT array_agg(DISTINCT tape_id) INTO tape_ids FROM changes;
+  IF is_snapshot THEN
+    summaries := ARRAY(SELECT queue_summaries FROM queue_summaries);
+    tape_ids := ARRAY(SELECT tape_id FROM tapes);
+  END IF;
+  UPDATE scheduler_state
+  SET tick = tick + 1, ticked_at_s = get_time(), uptime_s = uptime_s + least(greatest(get_time() - ticked_at_s, 0), 1),
+      pin_budget_bytes = (SELECT nullif(sum((report#>'{buffer,recall_limit_bytes}')::bigint), 0) FROM node_reports WHERE is_alive)
+                         - (SELECT coalesce(sum(byte_count), 0) FROM queue_summaries WHERE kind = 'pin');
+  RETURN jsonb_build_object(
+    'tick', state.tick + 1, 'is_snapshot', is_snapshot, 'now_s', get_time(),
+    'queues', ARRAY(SELECT describe_queue(summary) FROM unnest(summaries) summary),
+    'tapes', ARRAY(SELECT tapes FROM tapes WHERE tape_id = ANY (tape_ids)),
+    'drives', ARRAY(
+      SELECT jsonb_build_object('drive_id', drive_id, 'library_id', library_id, 'activity', activity, 'head_position', head_position,
+                                'is_usable', is_up AND NOT is_faulty AND node_id = ANY (live_node_ids),
+                                'loaded_tape_id', CASE WHEN node_id = ANY (live_node_ids) THEN loaded_tape_id END,
+                                'mount', (SELECT mounts FROM mounts WHERE drive_id = drives.drive_id))
+      FROM drives ORDER BY drive_id));
+END $$;
+
+-- Skips the decision rather than wait for a lock, so that no writer can delay the leader.
+CREATE FUNCTION create_mount(decision jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  mount_kind text := decision->>'kind';
+  drive drives;
+  tape tapes;
+BEGIN
+  SELECT * INTO drive FROM drives WHERE drive_id = (decision->>'drive_id')::int AND (is_up OR mount_kind = 'unload');
+  PERFORM FROM nodes WHERE node_id = drive.node_id AND is_alive FOR SHARE SKIP LOCKED;
+  IF NOT FOUND THEN RETURN; END IF;
+  SELECT * INTO tape FROM tapes WHERE tape_id = (decision->>'tape_id')::int AND library_id = drive.library_id
+  FOR UPDATE SKIP LOCKED;
+  IF NOT FOUND OR (tape.is_disabled AND mount_kind <> 'unload') OR (mount_kind = 'write' AND (tape.is_full OR tape.is_repacking))
+     OR EXISTS (SELECT FROM mounts WHERE drive_id = drive.drive_id) OR EXISTS (SELECT FROM mounts WHERE tape_id = tape.tape_id) THEN
+    RETURN;
+  END IF;
+  INSERT INTO mounts (drive_id, tape_id, node_id, kind, is_repack, created_at_s)
+  VALUES (drive.drive_id, tape.tape_id, drive.node_id, mount_kind, (decision->'is_repack')::boolean, get_time())
+  ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE FUNCTION reroute_recalls(id int) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  file_ids bigint[] := ARRAY(SELECT file_id FROM recall_jobs WHERE tape_id = id ORDER BY position LIMIT 2000);
+  file files;
+BEGIN
+  FOR file IN SELECT * FROM files WHERE file_id = ANY (file_ids) FOR UPDATE SKIP LOCKED LOOP
+    IF EXISTS (SELECT FROM recall_jobs WHERE file_id = file.file_id AND tape_id + 0 = id) THEN
+      PERFORM queue_recall(file, true);
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION apply_decisions(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  stopped_ids bigint[] := select_ids(request, '$.stopped_mount_ids[*]');
+  repack_ids int[] := select_ids(request, '$.repack_tape_ids[*]');
+  cost jsonb;
+BEGIN
+  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF request->'blocked_users' <> 'null' THEN
+    UPDATE scheduler_state SET blocked_users = to_text_array(request->'blocked_users');
+  END IF;
+  FOR cost IN SELECT jsonb_array_elements(request->'library_costs') LOOP
+    UPDATE libraries SET read_cost = (cost->'read_cost')::int
+    WHERE library_id = (cost->'library_id')::int AND read_cost <> (cost->'read_cost')::int;
+  END LOOP;
+  PERFORM reroute_recalls(id::int) FROM unnest(select_ids(request, '$.rerouted_tape_ids[*]')) id;
+  UPDATE mounts SET should_stop = true
+  WHERE mount_id = ANY (ARRAY(SELECT mount_id FROM mounts WHERE mount_id = ANY (stopped_ids) FOR UPDATE SKIP LOCKED));
+  PERFORM start_repack(id) FROM unnest(ARRAY(SELECT tape_id FROM tapes WHERE tape_id = ANY (repack_ids) FOR UPDATE SKIP LOCKED)) id;
+  PERFORM create_mount(decision) FROM jsonb_array_elements(request->'mounts') decision;
+  RETURN '{}';
+END $$;

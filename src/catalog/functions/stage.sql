@@ -1,0 +1,170 @@
+-- See stage_operations.h.
+
+CREATE FUNCTION get_request_id(request jsonb) RETURNS uuid LANGUAGE sql STABLE
+RETURN CASE WHEN request->>'request_id' ~ '^[0-9a-f]{32}$' THEN (request->>'request_id')::uuid END;
+
+CREATE FUNCTION get_path_keys(paths jsonb) RETURNS uuid[] LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT md5(jsonb_array_elements_text(paths))::uuid);
+END $$;
+
+-- Returns the reason why the user cannot use the stage request, or null.
+CREATE FUNCTION check_stage_request(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  id uuid := get_request_id(request);
+  owner text := (SELECT user_name FROM stage_requests WHERE request_id = id);
+BEGIN
+  RETURN CASE WHEN owner IS NULL THEN fail('not_found', format('stage request %s does not exist', request->>'request_id'))
+              WHEN request->>'user' NOT IN ('', owner) THEN fail('permission_denied', 'the stage request belongs to another user') END;
+END $$;
+
+-- Precondition: the files are locked and have waiting requests of `owner`. Does what reconcile_file would, in one
+-- insert for the files that are only on tape and not yet queued. Each tape's cost is read once, so that the files of a
+-- request stay on the same copies.
+CREATE FUNCTION queue_staged_files(file_ids bigint[], owner text, file_count bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  pin_budget_bytes bigint := (SELECT pin_budget_bytes FROM scheduler_state);
+  busy_ids bigint[] := ARRAY(SELECT file_id FROM replicas WHERE file_id = ANY (file_ids)
+                             UNION SELECT file_id FROM recall_jobs WHERE file_id = ANY (file_ids)
+                             UNION SELECT file_id FROM files WHERE file_id = ANY (file_ids) AND NOT is_archived);
+  tape_only_ids bigint[] := ARRAY(SELECT unnest(file_ids) EXCEPT SELECT unnest(busy_ids));
+  read_costs int[] := '{}';
+  intact_lengths bigint[] := '{}';
+  tape record;
+  file record;
+BEGIN
+  FOR file IN SELECT file_id, size FROM files WHERE file_id = ANY (busy_ids) LOOP
+    PERFORM reconcile_file(file.file_id, pin_budget_bytes > 0);
+    IF is_pinned(file.file_id) THEN pin_budget_bytes := pin_budget_bytes - file.size; END IF;
+  END LOOP;
+  FOR tape IN SELECT tape_id, intact_length FROM tapes
+              WHERE tape_id = ANY (ARRAY(SELECT DISTINCT tape_id FROM segments WHERE file_id = ANY (tape_only_ids))) LOOP
+    read_costs[tape.tape_id] := get_read_cost(tape.tape_id);
+    intact_lengths[tape.tape_id] := tape.intact_length;
+  END LOOP;
+  INSERT INTO recall_jobs (file_id, tape_id, position, size, created_at_s, user_name, request_file_count)
+  SELECT file_id, tape_id, position, (SELECT size FROM files WHERE file_id = chosen.file_id), get_time(), owner, file_count
+  FROM (SELECT DISTINCT ON (file_id) file_id, tape_id, position FROM segments WHERE file_id = ANY (tape_only_ids)
+        ORDER BY file_id, is_damaged OR coalesce(position + length > intact_lengths[tape_id], false), read_costs[tape_id],
+                 hashint4(tape_id)) chosen;
+END $$;
+
+CREATE FUNCTION stage_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  id uuid := get_request_id(request);
+  owner text := request->>'user';
+  file_count bigint := request->>'request_file_count';
+  paths jsonb := jsonb_path_query_array(request, '$.files[*].path');
+  entry_ids bigint[] := resolve_paths(to_text_array(paths));
+  waiting_ids bigint[];
+BEGIN
+  INSERT INTO stage_requests VALUES (id, owner, get_time(), get_time(), file_count) ON CONFLICT DO NOTHING;
+  PERFORM FROM stage_requests WHERE request_id = id FOR KEY SHARE;
+  IF NOT FOUND THEN RAISE serialization_failure USING MESSAGE = 'the stage request was removed'; END IF;
+  IF check_stage_request(request) IS NOT NULL THEN RETURN check_stage_request(request); END IF;
+  PERFORM lock_files(entry_ids);
+  IF (request->'restarts_finished')::boolean THEN
+    DELETE FROM stage_files WHERE request_id = id AND path_key = ANY (get_path_keys(paths)) AND file_id IS NULL;
+  END IF;
+  WITH targets AS (
+    SELECT target, entry_id, size,
+           coalesce(nullif(target->>'error', ''),
+                    CASE WHEN NOT is_file_id(entry_id) THEN 'the path is a directory'
+                         WHEN size IS NULL THEN 'the file does not exist'
+                         WHEN size = 0 THEN 'the file is empty and has no tape copy' END) error
+    FROM (SELECT *, (SELECT size FROM files WHERE file_id = entry_id)
+          FROM ROWS FROM (jsonb_array_elements(request->'files'), unnest(entry_ids)) listed (target, entry_id) OFFSET 0) sized
+  ), added AS (
+    INSERT INTO stage_files (request_id, path_key, path, user_name, file_id, size, pin_lifetime_s, state, finished_at_s, error)
+    SELECT id, md5(target->>'path')::uuid, coalesce(nullif(target->>'requested_path', ''), target->>'path'), owner,
+           CASE WHEN error IS NULL THEN entry_id END, size, (target->'pin_lifetime_s')::float8,
+           CASE WHEN error IS NULL THEN 'submitted' ELSE 'failed' END, CASE WHEN error IS NOT NULL THEN get_time() END, error
+    FROM targets ON CONFLICT DO NOTHING RETURNING file_id
+  )
+  SELECT array_agg(file_id) INTO waiting_ids FROM added WHERE file_id IS NOT NULL;
+  PERFORM queue_staged_files(waiting_ids, owner, file_count);
+  RETURN '{}';
+END $$;
+
+CREATE FUNCTION get_stage_request(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  id uuid := get_request_id(request);
+  after_key uuid := coalesce(nullif(request->>'cursor', ''), repeat('0', 32));
+  row_limit int := request->>'limit';
+BEGIN
+  RETURN coalesce(check_stage_request(request), (
+    SELECT jsonb_build_object(
+      'created_at_s', (SELECT created_at_s FROM stage_requests WHERE request_id = id),
+      'files', jsonb_agg(jsonb_build_object('path', path, 'state', state, 'finished_at_s', finished_at_s, 'error', error)),
+      'next_cursor', CASE WHEN count(*) = row_limit THEN (array_agg(path_key))[row_limit] END)
+    FROM (SELECT * FROM stage_files WHERE request_id = id AND path_key > after_key ORDER BY path_key LIMIT row_limit) page));
+END $$;
+
+-- Cancels the waiting ones among the request's files and drops the pins of the others.
+CREATE FUNCTION finish_stage_files(id uuid, path_keys uuid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  file_ids bigint[] := lock_files(ARRAY(SELECT file_id FROM stage_files WHERE request_id = id AND path_key = ANY (path_keys)));
+BEGIN
+  UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL, finished_at_s = coalesce(finished_at_s, get_time()),
+                         state = CASE state WHEN 'submitted' THEN 'cancelled' ELSE state END
+  WHERE request_id = id AND path_key = ANY (path_keys) AND coalesce(file_id, 0) = ANY (file_ids);
+  PERFORM finish_pins(file_ids);
+END $$;
+
+-- Precondition: the files are locked, and some of their pins or waiting requests have ended.
+CREATE FUNCTION finish_pins(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM reconcile_file(id) FROM unnest(ARRAY(SELECT file_id FROM recall_jobs WHERE file_id = ANY (file_ids))) id;
+  PERFORM notify_replicas(file_ids);
+END $$;
+
+CREATE FUNCTION cancel_stage_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  id uuid := get_request_id(request);
+  refusal jsonb := coalesce(check_stage_request(request), (
+    SELECT fail('invalid_argument', path || ' is not in the stage request') FROM jsonb_array_elements_text(request->'paths') listed (path)
+    WHERE (SELECT true FROM stage_files WHERE request_id = id AND path_key = md5(listed.path)::uuid) IS NULL LIMIT 1));
+BEGIN
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  PERFORM finish_stage_files(id, get_path_keys(request->'paths'));
+  RETURN '{}';
+END $$;
+
+CREATE FUNCTION delete_stage_request(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN coalesce(check_stage_request(request), count_items(remove_stage_files(get_request_id(request), (request->>'limit')::int)));
+END $$;
+
+-- Returns the number of files removed, and removes the request if that is under row_limit.
+CREATE FUNCTION remove_stage_files(id uuid, row_limit int) RETURNS int LANGUAGE plpgsql AS $$
+DECLARE path_keys uuid[];
+BEGIN
+  PERFORM FROM stage_requests WHERE request_id = id FOR UPDATE;
+  path_keys := ARRAY(SELECT path_key FROM stage_files WHERE request_id = id ORDER BY path_key LIMIT row_limit);
+  PERFORM finish_stage_files(id, path_keys);
+  DELETE FROM stage_files WHERE request_id = id AND path_key = ANY (path_keys);
+  DELETE FROM stage_requests WHERE request_id = id AND cardinality(path_keys) < row_limit;
+  RETURN cardinality(path_keys);
+END $$;
+
+CREATE FUNCTION release_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  refusal jsonb := check_stage_request(request);
+  file_ids bigint[];
+  eviction_count bigint;
+BEGIN
+  IF refusal IS NULL THEN
+    PERFORM finish_stage_files(get_request_id(request), get_path_keys(request->'paths'));
+    RETURN count_items(0);
+  END IF;
+  IF refusal->>'error_code' <> 'not_found' THEN RETURN refusal; END IF;
+  file_ids := lock_files(resolve_paths(to_text_array(request->'paths')));
+  UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL
+  WHERE file_id = ANY (file_ids) AND state = 'completed' AND request->>'user' IN ('', user_name);
+  UPDATE replicas SET is_eviction_requested = true
+  WHERE file_id = ANY (file_ids) AND NOT is_pinned(file_id)
+        AND get_replica_state(file_id, replica_id) IN ('cached', 'spare', 'eviction_requested');
+  GET DIAGNOSTICS eviction_count = ROW_COUNT;
+  PERFORM finish_pins(file_ids);
+  RETURN count_items(eviction_count);
+END $$;

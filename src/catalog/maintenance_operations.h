@@ -1,0 +1,37 @@
+// The leader's background work. Each call does one bounded step; an item_count of zero means that nothing is due.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/operation.h"
+
+namespace fta::catalog {
+
+struct MaintenanceStep {
+  Term term;
+  int limit = 0;
+  FTA_FIELDS(MaintenanceStep, term, limit)
+};
+
+// purge_deleted    drops the jobs, pins, replicas and segments of deleted files, and walks deleted directories
+// sweep_repairs    reconciles the files of a node that died or returned
+// sweep_repacks    turns the segments of a repacking tape, and damaged segments, into jobs
+// reclaim_tapes    makes unmounted tapes with no live segment scratch
+// expire_pins      drops pins whose lifetime has passed
+// resume_deferred  queues deferred archive jobs again
+BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, reclaim_tapes, expire_pins,
+                        resume_deferred)
+
+// Removes old request outcomes, finished stage requests, aborted uploads and delete log entries.
+struct ExpireRecords {
+  FTA_OPERATION(expire_records, bulk, ItemCount)
+  Term term;
+  int limit = 0;
+  double idempotency_key_lifetime_s = 0;
+  double stage_request_lifetime_s = 0;
+  double delete_log_lifetime_s = 0;
+  FTA_FIELDS(ExpireRecords, term, limit, idempotency_key_lifetime_s, stage_request_lifetime_s, delete_log_lifetime_s)
+};
+
+}  // namespace fta::catalog

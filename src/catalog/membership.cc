@@ -1,0 +1,145 @@
+#include "catalog/membership.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "common/clock.h"
+#include "common/random.h"
+
+namespace fta::catalog {
+namespace {
+
+constexpr int kNodeStateVersion = 1;
+
+// The content of node.json.
+struct NodeState {
+  int format_version = kNodeStateVersion;
+  std::string cluster_id;
+  std::string node_name;
+  CatalogPosition position;
+  FTA_FIELDS(NodeState, format_version, cluster_id, node_name, position)
+};
+
+[[noreturn]] void exit_with_alarm(const Error& error) {
+  spdlog::critical("ALARM: this node stops and leaves its data untouched: {}", error.message);
+  spdlog::default_logger()->flush();
+  std::_Exit(Membership::kHaltExitStatus);
+}
+
+Result<CatalogPosition> read_position(const std::filesystem::path& path, const ClusterConfig& config,
+                                      const NodeConfig& node) {
+  const Result<std::string> text = read_file(path);
+  if (!text && text.error().code == ErrorCode::not_found) return CatalogPosition{};
+  const Result<NodeState> state = text.and_then(parse_json<NodeState>);
+  if (!state) return make_error(state.error().code, "{}: {}", path.native(), state.error().message);
+  if (state->format_version != kNodeStateVersion) {
+    return make_error(ErrorCode::invalid_argument, "{} has the unknown format_version {}", path.native(),
+                      state->format_version);
+  }
+  if (state->cluster_id != config.cluster_id || state->node_name != node.name) {
+    exit_with_alarm({ErrorCode::halted, fmt::format("{} belongs to node {} of cluster {}", path.native(),
+                                                    state->node_name, state->cluster_id)});
+  }
+  return state->position;
+}
+
+// Repeats `call` for as long as the catalog is unavailable.
+template <class Function>
+auto wait_for_catalog(Function call) {
+  while (true) {
+    auto result = call();
+    if (result || result.error().code != ErrorCode::unavailable) return result;
+    spdlog::warn("waiting to join the cluster: {}", result.error().message);
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config, const NodeConfig& node) {
+  std::unique_ptr<Membership> self(new Membership);
+  const std::filesystem::path directory = node.data_directory;
+  FTA_TRY(create_synced_directories(directory));
+  self->directory_lock_ = FTA_TRY(File::open(directory / "node.lock", O_RDWR | O_CREAT));
+  if (!FTA_TRY(self->directory_lock_.try_lock())) {
+    return make_error(ErrorCode::already_exists, "another process is using the data directory {}", directory.native());
+  }
+  self->cluster_id_ = config.cluster_id;
+  self->node_name_ = node.name;
+  self->state_path_ = directory / "node.json";
+  const CatalogPosition position = FTA_TRY(read_position(self->state_path_, config, node));
+  self->catalog_ = std::make_unique<Catalog>(config, CatalogOptions{node.name, position, exit_with_alarm});
+
+  const RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain,
+                             generate_random_id()};
+  self->registration_ = FTA_TRY(wait_for_catalog([&] { return self->catalog_->call(request); }));
+  self->ids_ = std::make_unique<IdGenerator>(self->incarnation());
+  FTA_TRY(wait_for_catalog([&] { return self->refresh_nodes(); }));
+  self->save_position();
+  spdlog::info("joined cluster {} with node_id={} incarnation={}", config.cluster_id, self->node_id(),
+               self->incarnation());
+
+  // Separate threads, so that a slow disk cannot delay the heartbeat. Every node reads the list of all nodes, so the
+  // interval of that grows with the cluster.
+  const double interval_s = config.settings.heartbeat_interval_s;
+  const double list_interval_s = std::max(interval_s / 2, static_cast<double>(config.nodes.size()) / 100);
+  Membership* membership = self.get();
+  self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->send_heartbeat(); }));
+  self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->save_position(); }));
+  self->threads_.push_back(run_periodically(list_interval_s, [=](const auto&) {
+    if (const Status status = membership->refresh_nodes(); !status)
+      spdlog::warn("keeping the old node list: {}", status.error().message);
+  }));
+  return self;
+}
+
+Membership::~Membership() {
+  if (catalog_) catalog_->shut_down();
+}
+
+void Membership::send_heartbeat() {
+  SendHeartbeat heartbeat{.incarnation = incarnation()};
+  {
+    const std::lock_guard lock(reporter_mutex_);
+    if (reporter_) reporter_(heartbeat.report);
+  }
+  if (has_save_failed_) heartbeat.report.alarms.push_back("cannot write " + state_path_.native());
+  const Result<HeartbeatCount> response = catalog_->call(heartbeat);
+  if (response) return catalog_->record_heartbeat_count(response->heartbeat_count);
+  if (response.error().code == ErrorCode::halted || response.error().code == ErrorCode::fenced)
+    exit_with_alarm(response.error());
+  spdlog::warn("heartbeat failed: {}", response.error().message);
+}
+
+// A failure, as on a full disk, only leaves an older position, so the node goes on.
+void Membership::save_position() {
+  const Status status = replace_file(
+      state_path_,
+      format_json(NodeState{.cluster_id = cluster_id_, .node_name = node_name_, .position = catalog_->get_position()}));
+  if (!has_save_failed_.exchange(!status) && !status)
+    spdlog::error("cannot save the catalog position: {}", status.error().message);
+}
+
+Status Membership::refresh_nodes() {
+  auto nodes = std::make_shared<const NodeList>(FTA_TRY(catalog_->call(ListNodes{})));
+  const std::lock_guard lock(nodes_mutex_);
+  nodes_ = std::move(nodes);
+  return {};
+}
+
+std::shared_ptr<const NodeList> Membership::get_nodes() const {
+  const std::lock_guard lock(nodes_mutex_);
+  return nodes_;
+}
+
+void Membership::set_reporter(std::function<void(NodeReport&)> reporter) {
+  const std::lock_guard lock(reporter_mutex_);
+  reporter_ = std::move(reporter);
+}
+
+void Membership::halt_cluster(const std::string& reason) {
+  const auto result = catalog_->call(HaltCluster{fmt::format("node {}: {}", node_name_, reason)});
+  if (!result) spdlog::error("cannot halt the other nodes: {}", result.error().message);
+  exit_with_alarm({ErrorCode::halted, reason});
+}
+
+}  // namespace fta::catalog

@@ -1,0 +1,13 @@
+// The SQL that is compiled into the program.
+#pragma once
+
+#include "catalog/connection.h"
+#include "common/config.h"
+
+namespace fta::catalog {
+
+// Applies the missing numbered migrations, installs this program's functions if they differ from the catalog's, and
+// initializes a new cluster, in one transaction. Leaves a schema with a newer version as it is.
+Status migrate_schema(Connection& connection, const ClusterConfig& config, const AbandonCheck& should_abandon);
+
+}  // namespace fta::catalog

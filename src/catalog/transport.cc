@@ -1,0 +1,200 @@
+#include "catalog/transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/schema.h"
+#include "common/clock.h"
+#include "common/fault_point.h"
+
+namespace fta::catalog {
+namespace {
+
+// A member that does not answer a connection attempt or a control call in this time is passed over. Other calls wait
+// for as long as their member is believed to be the primary.
+constexpr double kProbeTimeoutS = 2;
+constexpr double kMaxRetryDelayS = 0.1;
+
+}  // namespace
+
+Result<json::value> unwrap_response(json::value response) {
+  const json::object* object = response.if_object();
+  if (object == nullptr || !object->contains("error_code")) return response;
+  Error error;
+  FTA_TRY(read_json(object->at("error_code"), error.code));
+  FTA_TRY(read_json(object->at("error_message"), error.message));
+  return tl::unexpected(std::move(error));
+}
+
+Transport::Transport(const ClusterConfig& config, CatalogOptions options)
+    : config_(config), options_(std::move(options)), position_(options_.seen_position) {
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::catalog) continue;
+    members_.push_back({{"host", node.host},
+                        {"port", std::to_string(node.port)},
+                        {"dbname", "fta"},
+                        {"user", "fta"},
+                        {"password", config.catalog_password},
+                        {"application_name", "fta:" + options_.node_name},
+                        {"client_encoding", "UTF8"},
+                        {"target_session_attrs", "primary"},
+                        {"gssencmode", "disable"},
+                        {"sslmode", "disable"},
+                        {"keepalives_idle", "5"},
+                        {"keepalives_interval", "2"},
+                        {"tcp_user_timeout", "15000"}});
+  }
+  FTA_CHECK(!members_.empty());
+}
+
+Result<json::array> Transport::execute(const std::string& function, Lane lane, const std::string& requests,
+                                       double deadline_s) {
+  bool has_failed = false;
+  for (double delay_s = 0.002;; delay_s = std::min(2 * delay_s, kMaxRetryDelayS)) {
+    Result<json::array> responses = attempt(function, lane, requests, deadline_s);
+    if (responses) return responses;
+    Error& error = responses.error();
+    if (error.code == ErrorCode::halted && options_.on_halt) options_.on_halt(error);
+    if (error.code != ErrorCode::unavailable) {
+      spdlog::error("catalog function {} failed: {}", function, error.message);
+      if (has_failed) error.code = ErrorCode::unavailable;  // The earlier attempt may have committed.
+      return responses;
+    }
+    if (!has_failed && lane != Lane::control)
+      spdlog::info("repeating catalog function {}: {}", function, error.message);
+    has_failed = true;
+    if (is_shut_down_ || get_monotonic_s() + delay_s >= deadline_s) {
+      return make_error(ErrorCode::unavailable, "the catalog is unavailable: {}", error.message);
+    }
+    sleep_for(delay_s);
+  }
+}
+
+Result<json::array> Transport::attempt(const std::string& function, Lane lane, const std::string& requests,
+                                       double deadline_s) {
+  PooledConnection pooled = FTA_TRY(acquire(lane, deadline_s));
+  if (lane == Lane::control) deadline_s = std::min(deadline_s, get_monotonic_s() + kProbeTimeoutS);
+  Result<json::array> responses = execute_batch(*pooled.connection, function, requests, [&] {
+    return is_shut_down_ || pooled.member_index != primary_index_ || get_monotonic_s() > deadline_s;
+  });
+  if (!pooled.connection->is_reusable()) {
+    // The member's other connections are suspect too. New ones look for the primary, starting with the next member.
+    const std::lock_guard lock(mutex_);
+    if (pooled.member_index == primary_index_) {
+      idle_connections_.clear();
+      candidate_index_ = (pooled.member_index + 1) % members_.size();
+    }
+  }
+  release(lane, std::move(pooled));
+  if (responses && lane != Lane::control && FTA_INJECT_ERROR(("catalog.lose_reply." + function).c_str())) {
+    return make_error(ErrorCode::unavailable, "injected loss of the reply");
+  }
+  return responses;
+}
+
+Result<json::array> Transport::execute_batch(Connection& connection, const std::string& function,
+                                             const std::string& requests, const AbandonCheck& should_abandon) {
+  const std::string text = FTA_TRY(
+      connection.execute("SELECT fta.execute_batch($1, $2, $3)",
+                         {function.c_str(), requests.c_str(), members_.size() > 1 ? "t" : "f"}, should_abandon));
+  json::array responses = std::move(FTA_TRY(parse_json(text)).as_array());
+  advance_position({.transaction_id = responses.front().as_int64()});
+  responses.erase(responses.begin());
+  return responses;
+}
+
+Result<Transport::PooledConnection> Transport::acquire(Lane lane, double deadline_s) {
+  {
+    std::unique_lock lock(mutex_);
+    const int limit = std::max(2, config_.settings.catalog_connections);
+    const bool is_admitted = released_.wait_for(lock, Seconds(deadline_s - get_monotonic_s()), [&] {
+      return is_shut_down_ || lane == Lane::control ||
+             (active_count_ < limit && (lane != Lane::bulk || bulk_count_ < limit / 2));
+    });
+    if (is_shut_down_) return make_error(ErrorCode::unavailable, "the process is stopping");
+    if (!is_admitted) return make_error(ErrorCode::unavailable, "all {} connections are busy", limit);
+    active_count_ += static_cast<int>(lane != Lane::control);
+    bulk_count_ += static_cast<int>(lane == Lane::bulk);
+    if (!idle_connections_.empty()) {
+      PooledConnection pooled = std::move(idle_connections_.back());
+      idle_connections_.pop_back();
+      return pooled;
+    }
+  }
+  Result<PooledConnection> pooled = connect(deadline_s);
+  if (!pooled) release(lane, {});
+  return pooled;
+}
+
+void Transport::release(Lane lane, PooledConnection pooled) {
+  const std::lock_guard lock(mutex_);
+  active_count_ -= static_cast<int>(lane != Lane::control);
+  bulk_count_ -= static_cast<int>(lane == Lane::bulk);
+  if (pooled.connection && pooled.connection->is_reusable() && pooled.member_index == primary_index_) {
+    idle_connections_.push_back(std::move(pooled));
+  }
+  released_.notify_all();
+}
+
+Result<Transport::PooledConnection> Transport::connect(double deadline_s) {
+  std::vector<std::string> messages;
+  const size_t first_index = candidate_index_;
+  for (size_t offset = 0; offset < members_.size(); ++offset) {
+    const size_t member_index = (first_index + offset) % members_.size();
+    const double probe_deadline_s = std::min(deadline_s, get_monotonic_s() + kProbeTimeoutS);
+    auto connection =
+        Connection::open(members_[member_index], [&] { return is_shut_down_ || get_monotonic_s() > probe_deadline_s; });
+    const Status status =
+        connection ? check_member(**connection, deadline_s, member_index) : tl::unexpected(connection.error());
+    if (status) {
+      set_primary(member_index);
+      return PooledConnection{std::move(*connection), member_index};
+    }
+    if (status.error().code != ErrorCode::unavailable) return tl::unexpected(status.error());
+    messages.push_back(status.error().message);
+  }
+  return make_error(ErrorCode::unavailable, "{}", fmt::join(messages, "; "));
+}
+
+// The check is itself a replicated commit, so a deposed primary can neither pass it nor halt the cluster (R1, R7).
+Status Transport::check_member(Connection& connection, double deadline_s, size_t member_index) {
+  if (!is_migrated_) {
+    const size_t first_primary_index = primary_index_;
+    FTA_TRY(migrate_schema(connection, config_, [&] {
+      return is_shut_down_ || get_monotonic_s() > deadline_s ||
+             (primary_index_ != first_primary_index && primary_index_ != member_index);
+    }));
+  }
+  const json::array requests{json::object{
+      {"cluster_id", config_.cluster_id}, {"node_name", options_.node_name}, {"position", to_json(get_position())}}};
+  deadline_s = std::min(deadline_s, get_monotonic_s() + kProbeTimeoutS);
+  json::array responses = FTA_TRY(execute_batch(connection, "check_catalog", json::serialize(requests),
+                                                [&] { return is_shut_down_ || get_monotonic_s() > deadline_s; }));
+  FTA_TRY(unwrap_response(std::move(responses.front())));
+  is_migrated_ = true;
+  return {};
+}
+
+void Transport::set_primary(size_t member_index) {
+  const std::lock_guard lock(mutex_);
+  candidate_index_ = member_index;
+  if (primary_index_.exchange(member_index) != member_index) idle_connections_.clear();
+}
+
+CatalogPosition Transport::get_position() const {
+  const std::lock_guard lock(mutex_);
+  return position_;
+}
+
+void Transport::advance_position(const CatalogPosition& position) {
+  const std::lock_guard lock(mutex_);
+  position_.transaction_id = std::max(position_.transaction_id, position.transaction_id);
+  position_.heartbeat_count = std::max(position_.heartbeat_count, position.heartbeat_count);
+}
+
+void Transport::shut_down() {
+  const std::lock_guard lock(mutex_);
+  is_shut_down_ = true;
+  released_.notify_all();
+}
+
+}  // namespace fta::catalog

@@ -1,0 +1,61 @@
+// Carries transactions to the catalog's primary over a pool of connections.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+
+#include "catalog/catalog.h"
+#include "catalog/connection.h"
+
+namespace fta::catalog {
+
+// Returns the error that a SQL function returned with fail(), or else the response.
+Result<json::value> unwrap_response(json::value response);
+
+// Thread-safe.
+class Transport {
+ public:
+  Transport(const ClusterConfig& config, CatalogOptions options);
+
+  // Runs `function` on each element of the JSON array `requests` in one replicated transaction, and returns the
+  // responses. Repeats it after a transient error until the monotonic time `deadline_s`.
+  Result<json::array> execute(const std::string& function, Lane lane, const std::string& requests, double deadline_s);
+
+  CatalogPosition get_position() const;
+  void advance_position(const CatalogPosition& position);
+  void shut_down();
+  bool is_shut_down() const { return is_shut_down_; }
+
+ private:
+  struct PooledConnection {
+    std::unique_ptr<Connection> connection;
+    size_t member_index = 0;
+  };
+
+  Result<json::array> attempt(const std::string& function, Lane lane, const std::string& requests, double deadline_s);
+  Result<json::array> execute_batch(Connection& connection, const std::string& function, const std::string& requests,
+                                    const AbandonCheck& should_abandon);
+  Result<PooledConnection> acquire(Lane lane, double deadline_s);
+  void release(Lane lane, PooledConnection pooled);
+  Result<PooledConnection> connect(double deadline_s);
+  Status check_member(Connection& connection, double deadline_s, size_t member_index);
+  void set_primary(size_t member_index);
+
+  const ClusterConfig config_;
+  const CatalogOptions options_;
+  std::vector<std::map<std::string, std::string>> members_;  // Connection parameters.
+  std::atomic<bool> is_shut_down_ = false;
+  std::atomic<bool> is_migrated_ = false;
+  std::atomic<size_t> primary_index_ = 0;    // The member that last confirmed a new connection's check.
+  std::atomic<size_t> candidate_index_ = 0;  // The member to try first.
+
+  mutable std::mutex mutex_;
+  std::condition_variable released_;
+  std::vector<PooledConnection> idle_connections_;
+  int active_count_ = 0;  // Without the control lane.
+  int bulk_count_ = 0;
+  CatalogPosition position_;
+};
+
+}  // namespace fta::catalog

@@ -1,0 +1,111 @@
+"""Pairs of transactions, in which the second starts while the first holds its locks."""
+
+import concurrent.futures
+import time
+
+
+def run_overlapping(catalog, first, second):
+    """Each argument is (function, request). Returns both responses. Fails unless `second` waits for `first`."""
+    first_session, second_session = catalog.open_session(), catalog.open_session()
+    first_session.query("BEGIN")
+    first_response = first_session.call(first[0], **first[1])
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        second_response = executor.submit(second_session.call, second[0], **second[1])
+        while not catalog.get_value("SELECT count(*) FROM pg_locks WHERE NOT granted"):
+            assert not second_response.done(), second_response.result()
+            time.sleep(0.005)
+        first_session.query("COMMIT")
+        return first_response, second_response.result()
+
+
+def build_delete(catalog, path):
+    return "delete_entry", {"identity": catalog.create_identity(), "path": path, "is_recursive": True}
+
+
+def build_move(catalog, source, destination):
+    return "move_entry", {"identity": catalog.create_identity(), "source": source, "destination": destination,
+                          "may_replace": True}
+
+
+def test_eviction_that_waited_for_a_pin_keeps_the_replica(catalog):
+    catalog.put("/f")
+    catalog.archive()
+    _, states = run_overlapping(catalog, ("stage_files", catalog.build_stage("/f")),
+                                ("evict_replicas", catalog.build_eviction(0)))
+    assert states == ["recall"]
+
+
+def test_pin_that_waited_for_an_eviction_queues_a_recall(catalog):
+    catalog.put("/f")
+    catalog.archive()
+    catalog.require("evict_replicas", **catalog.build_eviction(1))
+    stage = catalog.build_stage("/f")
+    run_overlapping(catalog, ("evict_replicas", catalog.build_eviction(0)), ("stage_files", stage))
+    assert catalog.get_stage_states(stage["request_id"]) == {"/f": "submitted"}
+
+
+def test_commit_that_waited_for_the_cleanup_fails(catalog):
+    upload = catalog.begin_upload("/f")
+    _, outcome = run_overlapping(catalog, ("abort_upload", upload), ("commit_upload", upload))
+    assert outcome["error_code"] == "fenced"
+
+
+def test_cleanup_that_waited_for_the_commit_keeps_the_replica(catalog):
+    upload = catalog.begin_upload("/f")
+    _, states = run_overlapping(catalog, ("commit_upload", upload), ("resolve_replicas", {
+        "incarnation": upload["incarnation"], "aborts_uploads": True,
+        "replicas": [upload["replicas"][0] | {"file_id": upload["file_id"]}]}))
+    assert states == ["ingest"]
+
+
+def test_put_that_waited_for_a_directory_delete_survives_the_purge(catalog):
+    catalog.put("/a/old")
+    upload = catalog.begin_upload("/a/new")
+    run_overlapping(catalog, build_delete(catalog, "/a"), ("commit_upload", upload))
+    catalog.maintain()
+    assert catalog.look_up("/a/new")["file_id"] == upload["file_id"]
+    assert catalog.look_up("/a/old")["error_code"] == "not_found"
+
+
+def test_move_that_waited_for_a_directory_delete_finds_nothing(catalog):
+    catalog.put("/a/f")
+    _, outcome = run_overlapping(catalog, build_delete(catalog, "/a"), build_move(catalog, "/a/f", "/f"))
+    assert outcome["error_code"] == "not_found"
+
+
+def test_opposite_directory_moves_form_no_cycle(catalog):
+    file_ids = [catalog.put("/a/f"), catalog.put("/b/f")]
+    run_overlapping(catalog, build_move(catalog, "/a", "/b/a"), build_move(catalog, "/b", "/a/b"))
+    assert [catalog.get_value("SELECT get_path(%s)", file_id) for file_id in file_ids] == ["/a/b/a/f", "/a/b/f"]
+
+
+def test_delete_that_waited_for_a_replace_deletes_the_new_file(catalog):
+    catalog.put("/f")
+    _, outcome = run_overlapping(catalog, ("commit_upload", catalog.begin_upload("/f")), build_delete(catalog, "/f"))
+    assert outcome == {}
+    assert catalog.look_up("/f")["error_code"] == "not_found"
+
+
+def test_swap_that_waited_for_the_purge_records_dead_bytes(catalog):
+    catalog.put("/f")
+    catalog.archive()
+    catalog.require("apply_decisions", term=catalog.term, repack_tape_ids=[1], mounts=[], library_costs=[])
+    catalog.maintain()
+    record = catalog.write_jobs(catalog.mount(2, "write", is_repack=True))
+    catalog.delete("/f")
+    run_overlapping(catalog, ("purge_deleted", {"term": catalog.term, "limit": 10}), ("record_segments", record))
+    assert catalog.query("SELECT live_bytes, dead_bytes FROM tapes WHERE tape_id <= 2") == [(0, 100), (0, 100)]
+
+
+def test_record_that_waited_for_the_expiry_is_fenced(catalog):
+    catalog.put("/f")
+    record = catalog.write_jobs(catalog.mount(1, "write"))
+    expiry = {"term": catalog.term, "node_id": catalog.servers[0]["node_id"], "heartbeat_count": 1}
+    _, outcome = run_overlapping(catalog, ("expire_node", expiry), ("record_segments", record))
+    assert outcome["error_code"] == "fenced"
+
+
+def test_step_that_waited_for_an_election_is_fenced(catalog):
+    election = catalog.register("standby", "scheduler") | {"observed_term": catalog.term}
+    _, outcome = run_overlapping(catalog, ("acquire_leadership", election), ("reclaim_tapes", {"term": catalog.term}))
+    assert outcome["error_code"] == "fenced"
