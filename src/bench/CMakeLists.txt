@@ -1,0 +1,1 @@
+fta_add_module(bench LIBRARIES fta_common)

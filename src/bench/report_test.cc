@@ -1,0 +1,58 @@
+#include "bench/report.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+namespace fta::bench {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(Report, PercentileIsNearestRank) {
+  std::vector<double> samples(200);
+  std::iota(samples.rbegin(), samples.rend(), 1);
+  EXPECT_EQ(compute_percentile(samples, 50), 100);
+  EXPECT_EQ(compute_percentile(samples, 99), 198);
+  EXPECT_EQ(compute_percentile(samples, 100), 200);
+  EXPECT_EQ(compute_percentile({1, 7}, 99), 7);
+  EXPECT_EQ(compute_percentile({}, 99), 0);
+}
+
+TEST(Report, RecallWaitsAreSplitByUser) {
+  WaitSamples samples;
+  samples.add_recall_wait("analyst7", 1);
+  samples.add_recall_wait("campaign0", 2);
+  Report report;
+  summarize_waits(samples, report);
+  EXPECT_EQ(report.interactive_wait_p99_s, 1);
+  EXPECT_EQ(report.campaign_wait_p99_s, 2);
+}
+
+TEST(Report, EachGateHoldsAtItsLimitAndFailsAboveIt) {
+  const std::vector<std::pair<double Report::*, double>> limits = {{&Report::put_latency_p99_s, 1},
+                                                                   {&Report::archive_wait_p99_s, 30},
+                                                                   {&Report::interactive_wait_p99_s, 45},
+                                                                   {&Report::campaign_wait_p99_s, 150},
+                                                                   {&Report::delete_latency_max_s, 10}};
+  for (const auto& [field, limit_s] : limits) {
+    for (const bool has_faults : {false, true}) {
+      for (const double excess_s : {0.0, 0.01}) {
+        Report report;
+        report.*field = limit_s + (has_faults ? 20 : 0) + excess_s;
+        evaluate_gates(has_faults, 600, report);
+        EXPECT_EQ(report.meets_gates, excess_s == 0) << report.*field;
+      }
+    }
+  }
+}
+
+TEST(Report, CountsAndReclaimDeadlineHaveNoFaultAllowance) {
+  Report report{.violation_count = 1, .refused_put_count = 2, .unfinished_count = 3, .reclaim_delay_max_s = 601};
+  evaluate_gates(true, 600, report);
+  EXPECT_THAT(report.missed_gates, ElementsAre("violation_count 1 > 0", "refused_put_count 2 > 0",
+                                               "unfinished_count 3 > 0", "reclaim_delay_max_s 601 > 600"));
+}
+
+}  // namespace
+}  // namespace fta::bench
