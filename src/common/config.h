@@ -35,6 +35,20 @@ struct CatalogSettings {
   FTA_FIELDS(CatalogSettings, catalog_connections, catalog_wait_s, heartbeat_interval_s, lease_timeout_s)
 };
 
+struct CatalogMemberSettings {
+  int64_t catalog_shared_buffers_bytes = int64_t{512} << 20;
+  int64_t catalog_max_wal_bytes = int64_t{2} << 30;
+  int catalog_leader_ttl_s = 5;
+  std::vector<std::string> catalog_parameters;  // NAME=VALUE lines for postgresql.conf.
+  std::string catalog_user = "postgres";        // Runs a catalog member that root starts.
+  std::string postgresql_bin_directory = "/usr/lib/postgresql/15/bin";
+  std::string patroni_program = "patroni";
+  std::string etcd_program = "etcd";
+  double start_timeout_s = 120;  // For `fta cluster up`.
+  FTA_FIELDS(CatalogMemberSettings, catalog_shared_buffers_bytes, catalog_max_wal_bytes, catalog_leader_ttl_s,
+             catalog_parameters, catalog_user, postgresql_bin_directory, patroni_program, etcd_program, start_timeout_s)
+};
+
 struct HttpSettings {
   double idle_timeout_s = 60;        // Between requests, and without progress in a body.
   int max_connections = 8192;        // Per node.
@@ -80,14 +94,11 @@ struct MaintenanceSettings {
   FTA_FIELDS(MaintenanceSettings, idempotency_key_lifetime_s, stage_request_lifetime_s, delete_log_lifetime_s)
 };
 
-struct Settings : TopologySettings,
-                  CatalogSettings,
-                  HttpSettings,
-                  BufferSettings,
-                  GatewaySettings,
-                  TapeSettings,
-                  SchedulerSettings,
-                  MaintenanceSettings {};
+using SettingsGroups =
+    boost::mp11::mp_list<TopologySettings, CatalogSettings, CatalogMemberSettings, HttpSettings, BufferSettings,
+                         GatewaySettings, TapeSettings, SchedulerSettings, MaintenanceSettings>;
+
+struct Settings : boost::mp11::mp_apply<boost::mp11::mp_inherit, SettingsGroups> {};
 
 BOOST_DEFINE_ENUM_CLASS(Role, buffer, tape, scheduler, catalog)
 
@@ -121,10 +132,17 @@ struct ClusterConfig {
   Settings settings;
   std::vector<LibraryConfig> libraries;
   std::vector<NodeConfig> nodes;
+  FTA_FIELDS(ClusterConfig, cluster_id, secrets_directory, catalog_password, libraries, nodes)
 };
 
 // Reads the resolved configuration that `fta cluster up` wrote for `ftad`.
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
+
+// Writes `config` atomically, with mode 0600.
+Status save_cluster_config(const std::filesystem::path& path, const ClusterConfig& config);
+
+// Returns "HOST:PORT", with brackets around an IPv6 address.
+std::string format_address(std::string_view host, int port);
 
 // Returns the URL at which `node` serves HTTP, without a trailing slash.
 std::string get_node_url(const ClusterConfig& config, const NodeConfig& node);
