@@ -84,7 +84,8 @@ struct TapeSettings {
 
 struct SchedulerSettings {
   double reclaim_deadline_s = 90 * 86'400;
-  FTA_FIELDS(SchedulerSettings, reclaim_deadline_s)
+  double tape_verify_interval_s = 365 * 86'400;  // Zero: never.
+  FTA_FIELDS(SchedulerSettings, reclaim_deadline_s, tape_verify_interval_s)
 };
 
 struct MaintenanceSettings {

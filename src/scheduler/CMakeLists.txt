@@ -1,0 +1,1 @@
+fta_add_module(scheduler LIBRARIES fta_maintenance TEST_LIBRARIES rapidcheck)

@@ -1,0 +1,163 @@
+#include "scheduler/cluster_state.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fta::scheduler {
+namespace {
+
+using catalog::QueueKind;
+
+// The software's own costs, which dominate when the drive timings are near zero.
+constexpr double kFileOverheadS = 0.002;
+constexpr double kMinCycleS = 0.5;
+
+}  // namespace
+
+DriveModel::DriveModel(const TapeSettings& tape_settings)
+    : timings(tape_settings),
+      cycle_s(std::max(kMinCycleS, timings.mount_s + timings.unmount_s + timings.full_locate_s)) {}
+
+double DriveModel::get_transfer_s(double byte_count, double file_count) const {
+  return byte_count / timings.drive_rate_bytes_per_s + file_count * kFileOverheadS;
+}
+
+double DriveModel::get_locate_s(int64_t distance, const catalog::TapeInfo& tape) const {
+  return timings.full_locate_s * std::abs(distance) / std::max<int64_t>(1, tape.capacity_bytes);
+}
+
+BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes) {
+  BufferState total;
+  for (const catalog::NodeInfo& node : nodes) {
+    if (node.role != Role::buffer || !node.is_alive || !node.is_ready || node.is_draining) continue;
+    const catalog::BufferReport& report = node.buffer;
+    total.capacity_bytes += report.capacity_bytes;
+    total.ingest_bytes += report.ingest_bytes;
+    total.repack_bytes += report.repack_bytes;
+    total.ingest_available_bytes += report.ingest_available_bytes;
+    total.recall_available_bytes += report.recall_available_bytes;
+    total.repack_available_bytes += report.repack_available_bytes;
+    total.recall_limit_bytes += report.recall_limit_bytes;
+    total.max_recall_file_bytes = std::max(total.max_recall_file_bytes, report.recall_available_bytes);
+    total.max_repack_file_bytes = std::max(total.max_repack_file_bytes, report.repack_available_bytes);
+  }
+  return total;
+}
+
+ClusterState::ClusterState(const Settings& cluster_settings, const Tuning& policy_tuning)
+    : settings(cluster_settings), tuning(policy_tuning), model(cluster_settings) {}
+
+void ClusterState::apply_view(catalog::SchedulerView view) {
+  // The ingest rate is an exponential average of the growth of the queued, claimed and recorded bytes.
+  const double window_s = tuning.rate_window_cycles * model.cycle_s;
+  const double decay = std::exp(-std::max(0.0, view.now_s - now_s) / window_s);
+  const double rate_weight = view.is_snapshot ? 0 : 1 / window_s;
+  now_s = view.now_s;
+  for (auto& [pool_id, pool] : pools) pool.ingest_bytes_per_s *= decay;
+  if (view.is_snapshot) {
+    held_tapes_.clear();
+    tapes.clear();
+    pools.clear();
+    recall_queues.clear();
+    pinned_bytes.clear();
+  }
+  for (const catalog::TapeInfo& tape : view.tapes) apply_tape(tape, rate_weight);
+  for (const QueueSummary& queue : view.queues) apply_queue(queue, rate_weight);
+  apply_drives(std::move(view.drives));
+}
+
+void ClusterState::apply_tape(const catalog::TapeInfo& info, double rate_weight) {
+  const auto [entry, is_new] = tapes.try_emplace(info.tape_id);
+  TapeState& tape = entry->second;
+  PoolState& pool = pools[info.pool_id];
+  if (tape.pool_id != info.pool_id) {
+    if (!is_new) std::erase(pools[tape.pool_id].tapes, &tape);
+    pool.tapes.push_back(&tape);
+    pool.library_ids.insert(info.library_id);
+  }
+  if (!is_new && info.end_position > tape.end_position) {
+    const int64_t previous_bytes = tape.end_position == 0 ? 0 : tape.live_bytes + tape.dead_bytes;
+    const int64_t recorded_bytes = info.live_bytes + info.dead_bytes - previous_bytes;
+    if (!tape.is_repack_target) pool.ingest_bytes_per_s += rate_weight * recorded_bytes;
+  }
+  static_cast<catalog::TapeInfo&>(tape) = info;
+}
+
+void ClusterState::apply_queue(const QueueSummary& queue, double rate_weight) {
+  switch (queue.kind) {
+    case QueueKind::recall: {
+      std::vector<QueueSummary>& queues = recall_queues[TapeId{queue.key}];
+      std::erase_if(queues, [&](const QueueSummary& other) { return other.user == queue.user; });
+      if (queue.job_count > 0) queues.push_back(queue);
+      if (queues.empty()) recall_queues.erase(TapeId{queue.key});
+      break;
+    }
+    case QueueKind::archive: {
+      PoolState& pool = pools[PoolId{queue.key}];
+      pool.ingest_bytes_per_s += rate_weight * (queue.byte_count - pool.ingest_queue.byte_count);
+      pool.ingest_queue = queue;
+      break;
+    }
+    case QueueKind::held_archive: {
+      PoolState& pool = pools[PoolId{queue.key}];
+      pool.ingest_bytes_per_s += rate_weight * (queue.byte_count - pool.held_bytes);
+      pool.held_bytes = queue.byte_count;
+      break;
+    }
+    case QueueKind::repack_archive:
+      pools[PoolId{queue.key}].repack_queue = queue;
+      break;
+    case QueueKind::pin:
+      pinned_bytes[queue.user] = queue.byte_count;
+      if (queue.job_count == 0) pinned_bytes.erase(queue.user);
+      break;
+    case QueueKind::unarchived:
+      break;
+  }
+}
+
+void ClusterState::apply_drives(std::vector<DriveInfo> new_drives) {
+  for (TapeState* tape : held_tapes_) tape->drive = nullptr;
+  held_tapes_.clear();
+  drives = std::move(new_drives);
+  libraries.clear();
+  usable_drive_count = 0;
+  const auto hold_tape = [&](TapeId tape_id, const DriveInfo& drive) -> TapeState* {
+    const auto entry = tapes.find(tape_id);
+    if (entry == tapes.end()) return nullptr;
+    if (!entry->second.has_mount()) entry->second.drive = &drive;
+    return held_tapes_.emplace_back(&entry->second);
+  };
+  for (const DriveInfo& drive : drives) {
+    LibraryState& library = libraries[drive.library_id];
+    usable_drive_count += drive.is_usable;
+    library.usable_drive_count += drive.is_usable;
+    library.idle_drive_count += drive.is_usable && !drive.mount;
+    hold_tape(drive.loaded_tape_id, drive);
+    if (TapeState* tape = drive.mount ? hold_tape(drive.mount->tape_id, drive) : nullptr) {
+      tape->used_at_s = now_s;
+      if (drive.mount->kind == MountKind::write) tape->is_repack_target = drive.mount->is_repack;
+    }
+  }
+}
+
+const TapeState* ClusterState::find_tape(TapeId tape_id) const {
+  const auto entry = tapes.find(tape_id);
+  return entry == tapes.end() ? nullptr : &entry->second;
+}
+
+bool ClusterState::is_mountable(const TapeState& tape) const {
+  if (tape.is_disabled || tape.retry_at_s.value_or(now_s) > now_s) return false;
+  const auto library = libraries.find(tape.library_id);
+  return library != libraries.end() && library->second.usable_drive_count > 0;
+}
+
+int ClusterState::count_usable_drives(const PoolState& pool) const {
+  int drive_count = 0;
+  for (const auto& [library_id, library] : libraries) {
+    if (pool.library_ids.contains(library_id)) drive_count += library.usable_drive_count;
+  }
+  return drive_count;
+}
+
+}  // namespace fta::scheduler

@@ -1,0 +1,97 @@
+// The leader's cache of the catalog: the policy's only input.
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "catalog/node_operations.h"
+#include "catalog/scheduler_operations.h"
+#include "scheduler/tuning.h"
+
+namespace fta::scheduler {
+
+using catalog::DriveInfo;
+using catalog::MountKind;
+using catalog::QueueSummary;
+
+// Estimates of how long a drive takes.
+struct DriveModel {
+  explicit DriveModel(const TapeSettings& tape_settings);
+  double get_transfer_s(double byte_count, double file_count = 0) const;
+  double get_locate_s(int64_t distance, const catalog::TapeInfo& tape) const;
+
+  TapeSettings timings;
+  double cycle_s;  // The overhead of an average mount: load, locate, rewind and unload.
+};
+
+struct TapeState : catalog::TapeInfo {
+  const DriveInfo* drive = nullptr;  // The drive that holds it or has its mount.
+  bool is_repack_target = false;     // Its last write mount was a repack.
+  double used_at_s = 0;              // When it last had a mount.
+
+  int64_t get_free_bytes() const { return capacity_bytes - end_position; }
+  bool has_mount() const { return drive != nullptr && drive->mount && drive->mount->tape_id == tape_id; }
+  bool is_loaded_and_idle() const { return drive != nullptr && drive->is_usable && !drive->mount; }
+  bool is_appendable() const { return !is_full && !is_repacking && !is_disabled && !intact_length; }
+};
+
+struct PoolState {
+  QueueSummary ingest_queue;
+  QueueSummary repack_queue;
+  int64_t held_bytes = 0;
+  double ingest_bytes_per_s = 0;  // Can be negative just after queued files were deleted.
+  std::vector<const TapeState*> tapes;
+  std::set<LibraryId> library_ids;
+};
+
+struct LibraryState {
+  int usable_drive_count = 0;
+  int idle_drive_count = 0;  // Usable, with no mount.
+};
+
+// The sum of the ledgers of the buffer nodes that take replicas.
+struct BufferState : catalog::BufferReport {
+  int64_t max_recall_file_bytes = 0;  // The largest file that can land now.
+  int64_t max_repack_file_bytes = 0;
+};
+
+BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes);
+
+class ClusterState {
+ public:
+  explicit ClusterState(const Settings& cluster_settings, const Tuning& policy_tuning = {});
+  ClusterState(const ClusterState&) = delete;  // It holds pointers to its own members.
+  ClusterState& operator=(const ClusterState&) = delete;
+
+  // Precondition: `view` is a snapshot, or follows the last one applied.
+  void apply_view(catalog::SchedulerView view);
+
+  const TapeState* find_tape(TapeId tape_id) const;
+  // False while the tape is disabled, waits for a retry, or has no usable drive in its library.
+  bool is_mountable(const TapeState& tape) const;
+  int count_usable_drives(const PoolState& pool) const;
+  double get_age_s(double time_s) const { return std::max(0.0, now_s - time_s); }
+
+  const Settings settings;
+  const Tuning tuning;
+  const DriveModel model;
+  double now_s = 0;
+  BufferState buffer;
+  int usable_drive_count = 0;
+  std::vector<DriveInfo> drives;
+  std::unordered_map<TapeId, TapeState> tapes;
+  std::map<PoolId, PoolState> pools;
+  std::map<LibraryId, LibraryState> libraries;
+  std::map<TapeId, std::vector<QueueSummary>> recall_queues;  // One summary per user.
+  std::map<std::string, int64_t> pinned_bytes;                // By user.
+
+ private:
+  void apply_tape(const catalog::TapeInfo& info, double rate_weight);
+  void apply_queue(const QueueSummary& queue, double rate_weight);
+  void apply_drives(std::vector<DriveInfo> new_drives);
+
+  std::vector<TapeState*> held_tapes_;
+};
+
+}  // namespace fta::scheduler

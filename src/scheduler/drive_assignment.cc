@@ -1,0 +1,222 @@
+#include "scheduler/drive_assignment.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "scheduler/write_demands.h"
+
+namespace fta::scheduler {
+namespace {
+
+constexpr double kRepackBufferShare = 0.25;
+
+// The drive-seconds that giving an idle drive to another tape costs, now and later.
+double get_unload_cost_s(const ClusterState& state, const DriveInfo& drive) {
+  const TapeState* tape = state.find_tape(drive.loaded_tape_id);
+  if (tape == nullptr) return 0;
+  const DriveModel& model = state.model;
+  const bool is_needed_again =
+      tape->is_appendable() || tape->is_repacking || state.recall_queues.contains(tape->tape_id);
+  const double recency = 1 / (1 + state.get_age_s(tape->used_at_s) / model.cycle_s);
+  return model.timings.unmount_s + model.get_locate_s(drive.head_position, *tape) +
+         model.cycle_s * (is_needed_again ? 1 + recency : recency / 4);
+}
+
+class DriveAssigner {
+ public:
+  explicit DriveAssigner(const ClusterState& state) : state_(state) {
+    for (const DriveInfo& drive : state.drives) {
+      if (drive.is_usable && !drive.mount) assignment_.idle_drives[drive.library_id].push_back(&drive);
+    }
+    for (auto& [library_id, drives] : assignment_.idle_drives) {
+      std::ranges::stable_sort(drives, std::greater{},
+                               [&](const DriveInfo* drive) { return get_unload_cost_s(state, *drive); });
+    }
+    const BufferState& buffer = state.buffer;
+    room_bytes_ = {buffer.recall_available_bytes,
+                   std::min<int64_t>(buffer.repack_available_bytes,
+                                     kRepackBufferShare * buffer.capacity_bytes - buffer.repack_bytes)};
+  }
+
+  Assignment assign(const std::vector<Demand>& demands) && {
+    for (const Demand& demand : rank_new_demands(demands)) {
+      if (demand.tape != nullptr && served_tapes_.contains(demand.tape)) continue;
+      // A class with no running read may start one, since make_read_demand has seen room for one file.
+      if (demand.kind == MountKind::read && has_read_[demand.is_repack] && room_bytes_[demand.is_repack] <= 0) continue;
+      if (demand.kind == MountKind::write) {
+        assign_write(demand);
+      } else if (!try_mount(demand, *demand.tape)) {
+        assignment_.unserved_demands.push_back(demand);
+      }
+    }
+    std::ranges::stable_sort(assignment_.unserved_demands, std::greater{}, &Demand::priority);
+    return std::move(assignment_);
+  }
+
+ private:
+  // Work on a loaded tape saves a whole cycle, so it goes first if it is short, and is favoured otherwise.
+  std::vector<Demand> rank_new_demands(const std::vector<Demand>& demands) {
+    std::map<PoolId, int> loaded_write_tape_counts;
+    for (const DriveInfo& drive : state_.drives) {
+      const TapeState* tape = drive.mount ? nullptr : state_.find_tape(drive.loaded_tape_id);
+      if (tape != nullptr && tape->is_loaded_and_idle() && tape->is_appendable())
+        ++loaded_write_tape_counts[tape->pool_id];
+    }
+    std::vector<std::pair<double, const Demand*>> ranks;
+    for (const Demand& demand : demands) {
+      if (demand.is_running) {
+        record_mount(demand, *demand.tape);
+        continue;
+      }
+      const bool is_loaded =
+          demand.tape != nullptr ? demand.tape->is_loaded_and_idle() : loaded_write_tape_counts[demand.pool_id]-- > 0;
+      const double factor = is_loaded ? state_.tuning.loaded_tape_factor : 1;
+      const bool is_first = factor > 1 && demand.remaining_s < state_.model.cycle_s;
+      ranks.emplace_back(is_first ? std::numeric_limits<double>::max() : factor * demand.priority, &demand);
+    }
+    std::ranges::stable_sort(ranks, std::greater{}, [](const auto& rank) { return rank.first; });
+    std::vector<Demand> ranked_demands;
+    ranked_demands.reserve(ranks.size());
+    for (const auto& [rank, demand] : ranks) ranked_demands.push_back(*demand);
+    return ranked_demands;
+  }
+
+  void record_mount(const Demand& demand, const TapeState& tape) {
+    if (!served_tapes_.insert(&tape).second || demand.kind != MountKind::read) return;
+    room_bytes_[demand.is_repack] -= demand.landing_bytes;
+    has_read_[demand.is_repack] = true;
+  }
+
+  void assign_write(const Demand& demand) {
+    const PoolState& pool = state_.pools.at(demand.pool_id);
+    const auto [entry, is_new] = write_tapes_.try_emplace({demand.pool_id, demand.is_repack});
+    if (is_new) entry->second = list_write_tapes(state_, pool, demand.is_repack);
+    std::vector<const TapeState*>& tapes = entry->second;
+    std::erase_if(tapes, [&](const TapeState* tape) { return served_tapes_.contains(tape); });
+    if (tapes.empty()) return;
+    const auto has_idle_drive = [&](LibraryId library_id) { return !assignment_.idle_drives[library_id].empty(); };
+    if (std::ranges::any_of(pool.library_ids, has_idle_drive)) {
+      for (const TapeState* tape : tapes) {
+        if (try_mount(demand, *tape)) return;
+      }
+    }
+    // The tape names the library in which a drive is needed.
+    assignment_.unserved_demands.emplace_back(demand).tape = tapes.front();
+  }
+
+  bool try_mount(const Demand& demand, const TapeState& tape) {
+    std::vector<const DriveInfo*>& drives = assignment_.idle_drives[tape.library_id];
+    const int usable_count = state_.libraries.at(tape.library_id).usable_drive_count;
+    const bool is_background = demand.priority < kBackgroundPriority && tape.drive == nullptr;
+    if (is_background && std::ssize(drives) <= usable_count / 4) return false;
+    const auto has_failed = [&](const DriveInfo* drive) {
+      return drive->drive_id == tape.failed_drive_id && usable_count > 1;
+    };
+    const auto drive = std::find_if(drives.rbegin(), drives.rend(), [&](const DriveInfo* candidate) {
+      return tape.drive != nullptr ? candidate == tape.drive : !has_failed(candidate);
+    });
+    if (drive == drives.rend()) return false;
+    const MountKind kind = has_failed(*drive) ? MountKind::unload : demand.kind;
+    assignment_.mounts.push_back(
+        {(*drive)->drive_id, tape.tape_id, kind, kind == MountKind::write && demand.is_repack});
+    drives.erase(std::next(drive).base());
+    record_mount(demand, tape);
+    return true;
+  }
+
+  const ClusterState& state_;
+  Assignment assignment_;
+  std::unordered_set<const TapeState*> served_tapes_;
+  std::map<std::pair<PoolId, bool>, std::vector<const TapeState*>> write_tapes_;
+  std::array<int64_t, 2> room_bytes_{};  // Indexed by is_repack, like has_read_.
+  std::array<bool, 2> has_read_{};
+};
+
+struct RunningMount {
+  const catalog::MountInfo* mount = nullptr;
+  double priority = 0;  // Zero if no demand backs it: it is surplus, blocked, out of buffer space or about to end.
+  double age_s = 0;
+};
+
+struct LibraryMounts {
+  int ending_count = 0;                  // Drives that will be idle sooner than a preemption could pay.
+  std::vector<RunningMount> candidates;  // The others, by ascending priority.
+};
+
+std::map<LibraryId, LibraryMounts> list_running_mounts(const ClusterState& state, const std::vector<Demand>& demands) {
+  std::vector<const Demand*> drive_demands(state.drives.size());
+  for (const Demand& demand : demands) {
+    if (!demand.is_running) continue;
+    const Demand*& best = drive_demands[demand.tape->drive - state.drives.data()];
+    if (best == nullptr || demand.priority > best->priority) best = &demand;
+  }
+  std::map<LibraryId, LibraryMounts> libraries;
+  for (size_t index = 0; index < state.drives.size(); ++index) {
+    const DriveInfo& drive = state.drives[index];
+    if (!drive.mount || !drive.is_usable) continue;
+    const Demand* demand = drive_demands[index];
+    const bool is_short = drive.mount->kind == MountKind::unload || drive.mount->kind == MountKind::erase;
+    LibraryMounts& library = libraries[drive.library_id];
+    if (drive.mount->should_stop || is_short || (demand != nullptr && demand->remaining_s < state.model.cycle_s / 2)) {
+      ++library.ending_count;
+    } else {
+      library.candidates.push_back({.mount = &*drive.mount,
+                                    .priority = demand != nullptr ? demand->priority : 0,
+                                    .age_s = state.get_age_s(drive.mount->created_at_s)});
+    }
+  }
+  for (auto& [library_id, library] : libraries)
+    std::ranges::stable_sort(library.candidates, {}, &RunningMount::priority);
+  return libraries;
+}
+
+// True if `demand` should end the mount of another kind that holds its tape.
+bool should_interrupt(const ClusterState& state, const Demand& demand, bool has_idle_drive) {
+  const catalog::MountInfo& mount = *demand.tape->drive->mount;
+  if (mount.should_stop || demand.kind != MountKind::read) return false;
+  if (mount.kind != MountKind::write) return mount.kind == MountKind::verify;
+  return state.get_age_s(mount.created_at_s) >= state.model.cycle_s &&
+         (has_idle_drive || demand.priority >= state.tuning.write_interrupt_priority);
+}
+
+}  // namespace
+
+Assignment assign_drives(const ClusterState& state, const std::vector<Demand>& demands) {
+  return DriveAssigner(state).assign(demands);
+}
+
+std::vector<MountId> select_preemptions(const ClusterState& state, const std::vector<Demand>& demands,
+                                        const Assignment& assignment) {
+  const Tuning& tuning = state.tuning;
+  std::map<LibraryId, LibraryMounts> libraries = list_running_mounts(state, demands);
+  std::vector<MountId> mount_ids;
+  std::unordered_set<const TapeState*> read_tapes;
+  for (const Demand& demand : assignment.unserved_demands) {
+    const TapeState& tape = *demand.tape;
+    if (demand.kind == MountKind::read && !read_tapes.insert(&tape).second) continue;
+    const auto idle_drives = assignment.idle_drives.find(tape.library_id);
+    const bool has_idle_drive = idle_drives != assignment.idle_drives.end() && !idle_drives->second.empty();
+    if (tape.has_mount()) {
+      if (should_interrupt(state, demand, has_idle_drive)) mount_ids.push_back(tape.drive->mount->mount_id);
+      continue;
+    }
+    if (demand.priority < kBackgroundPriority || (has_idle_drive && !tape.failed_drive_id)) continue;
+    LibraryMounts& library = libraries[tape.library_id];
+    // A surplus mount wastes its drive, so it stops even if other drives are about to be idle.
+    const bool has_surplus = !library.candidates.empty() && library.candidates.front().priority == 0;
+    if (!has_surplus && library.ending_count-- > 0) continue;
+    const double quantum_s =
+        state.model.cycle_s *
+        (demand.priority >= tuning.urgent_priority ? tuning.short_quantum_cycles : tuning.long_quantum_cycles);
+    for (auto victim = library.candidates.begin(); victim != library.candidates.end(); ++victim) {
+      if (victim->priority * tuning.preemption_factor >= demand.priority) break;
+      if (victim->age_s < (victim->priority < kBackgroundPriority ? state.model.cycle_s : quantum_s)) continue;
+      mount_ids.push_back(victim->mount->mount_id);
+      library.candidates.erase(victim);
+      break;
+    }
+  }
+  return mount_ids;
+}
+
+}  // namespace fta::scheduler

@@ -1,0 +1,95 @@
+#include "scheduler/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/clock.h"
+
+namespace fta::scheduler {
+namespace {
+
+constexpr double kTickIntervalS = 0.04;
+constexpr double kRetryDelayS = 0.2;
+constexpr double kDecisionLifetimeS = 2;  // After this, new decisions are better than a retry of the old ones.
+
+}  // namespace
+
+LeaderMetrics::LeaderMetrics(prometheus::Registry& registry)
+    : is_leader(prometheus::BuildGauge()
+                    .Name("fta_scheduler_is_leader")
+                    .Help("1 while this scheduler leads")
+                    .Register(registry)
+                    .Add({})),
+      tick_seconds(prometheus::BuildHistogram()
+                       .Name("fta_scheduler_tick_seconds")
+                       .Help("Duration of the steps of a tick: view, decide and apply")
+                       .Register(registry)),
+      orders(prometheus::BuildCounter()
+                 .Name("fta_scheduler_orders_total")
+                 .Help("Orders by kind: a mount kind, stop, repack or reroute")
+                 .Register(registry)) {}
+
+Leader::Leader(catalog::Membership& membership, const Settings& settings, catalog::Term term, LeaderMetrics& metrics)
+    : membership_(membership),
+      term_(term),
+      metrics_(metrics),
+      state_(settings),
+      maintenance_tasks_(membership, settings, term),
+      tick_thread_(run_periodically(kTickIntervalS, [this](const std::stop_token& stop) {
+        const Status status = run_tick();
+        if (status) return;
+        spdlog::warn("term={}: the scheduling tick failed and is repeated: {}", term_, status.error().message);
+        sleep_for(kRetryDelayS, stop);
+      })) {}
+
+std::vector<std::string> Leader::get_alarms() const {
+  const std::lock_guard lock(alarms_mutex_);
+  return alarms_;
+}
+
+Status Leader::run_tick() {
+  double started_at_s = get_monotonic_s();
+  catalog::SchedulerView view =
+      FTA_TRY(membership_.catalog().call(catalog::GetSchedulerView{.term = term_, .last_tick = last_tick_}));
+  last_tick_ = view.tick;
+  record_step("view", started_at_s);
+
+  state_.apply_view(std::move(view));
+  state_.buffer = sum_buffer_reports(membership_.get_nodes()->nodes);
+  catalog::ApplyDecisions decisions = policy_.decide(state_);
+  decisions.term = term_;
+  record_step("decide", started_at_s);
+  {
+    const std::lock_guard lock(alarms_mutex_);
+    alarms_ = policy_.get_alarms();
+  }
+
+  const bool has_orders = !decisions.mounts.empty() || !decisions.stopped_mount_ids.empty() ||
+                          !decisions.repack_tape_ids.empty() || !decisions.rerouted_tape_ids.empty();
+  std::string request = has_orders ? "" : format_json(decisions);
+  if (!has_orders && request == applied_request_) return {};
+  applied_request_.clear();
+  FTA_TRY(membership_.catalog().call(decisions, kDecisionLifetimeS));
+  applied_request_ = std::move(request);
+  record_step("apply", started_at_s);
+  record_orders(decisions);
+  return {};
+}
+
+void Leader::record_step(const std::string& step, double& started_at_s) {
+  static const prometheus::Histogram::BucketBoundaries kBuckets = {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.5, 2};
+  const double now_s = get_monotonic_s();
+  metrics_.tick_seconds.Add({{"step", step}}, kBuckets).Observe(now_s - std::exchange(started_at_s, now_s));
+}
+
+void Leader::record_orders(const catalog::ApplyDecisions& decisions) {
+  for (const catalog::MountDecision& mount : decisions.mounts) {
+    spdlog::debug("ordered a {} mount: drive_id={} tape_id={}", get_name(mount.kind), mount.drive_id, mount.tape_id);
+    metrics_.orders.Add({{"kind", get_name(mount.kind)}}).Increment();
+  }
+  for (const TapeId tape_id : decisions.repack_tape_ids) spdlog::info("ordered the repack of tape_id={}", tape_id);
+  metrics_.orders.Add({{"kind", "stop"}}).Increment(decisions.stopped_mount_ids.size());
+  metrics_.orders.Add({{"kind", "repack"}}).Increment(decisions.repack_tape_ids.size());
+  metrics_.orders.Add({{"kind", "reroute"}}).Increment(decisions.rerouted_tape_ids.size());
+}
+
+}  // namespace fta::scheduler

@@ -1,0 +1,52 @@
+// One term of leadership: the scheduling loop and the maintenance tasks.
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <mutex>
+#include <thread>
+
+#include "catalog/membership.h"
+#include "maintenance/tasks.h"
+#include "scheduler/policy.h"
+
+namespace fta::scheduler {
+
+struct LeaderMetrics {
+  explicit LeaderMetrics(prometheus::Registry& registry);
+
+  prometheus::Gauge& is_leader;
+  prometheus::Family<prometheus::Histogram>& tick_seconds;
+  prometheus::Family<prometheus::Counter>& orders;
+};
+
+// Runs until it is destroyed. Once `term` is superseded, the catalog fences all that it does.
+class Leader {
+ public:
+  Leader(catalog::Membership& membership, const Settings& settings, catalog::Term term, LeaderMetrics& metrics);
+
+  catalog::Term get_term() const { return term_; }
+  std::vector<std::string> get_alarms() const;  // Thread-safe.
+
+ private:
+  Status run_tick();
+  void record_step(const std::string& step, double& started_at_s);
+  void record_orders(const catalog::ApplyDecisions& decisions);
+
+  catalog::Membership& membership_;
+  const catalog::Term term_;
+  LeaderMetrics& metrics_;
+  ClusterState state_;
+  Policy policy_;
+  int64_t last_tick_ = 0;
+  std::string applied_request_;  // The last ApplyDecisions, if repeating it would change nothing.
+  mutable std::mutex alarms_mutex_;
+  std::vector<std::string> alarms_;
+  maintenance::MaintenanceTasks maintenance_tasks_;
+  std::jthread tick_thread_;
+};
+
+}  // namespace fta::scheduler

@@ -1,0 +1,140 @@
+#include "scheduler/policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "scheduler/read_demands.h"
+#include "scheduler/write_demands.h"
+
+namespace fta::scheduler {
+namespace {
+
+constexpr size_t kMaxReroutedTapes = 4;  // Per tick. Each moves up to 2,000 jobs in the leader's transaction.
+constexpr int kUnusableLibraryCost = 1000;
+constexpr int kMaxLoadCost = 19;  // Under the catalog's discount for a tape that already has a queue.
+
+// Returns true at most once per `interval_s` for each tape: for orders that may have no effect.
+bool try_order(std::unordered_map<TapeId, double>& ordered_at_s, TapeId tape_id, double now_s, double interval_s) {
+  const auto [entry, is_new] = ordered_at_s.try_emplace(tape_id, now_s);
+  if (!is_new && std::abs(now_s - entry->second) < interval_s) return false;
+  entry->second = now_s;
+  return true;
+}
+
+// A library's cost grows with its busy drives, and then with the work that waits for a drive.
+std::vector<catalog::LibraryCost> compute_library_costs(const ClusterState& state, const Assignment& assignment) {
+  std::map<LibraryId, double> waiting_s;
+  for (const Demand& demand : assignment.unserved_demands) {
+    const double work_s = state.model.cycle_s + (demand.kind == MountKind::read ? demand.remaining_s : 0);
+    waiting_s[demand.tape->library_id] += work_s * std::min(1.0, demand.priority);
+  }
+  std::map<LibraryId, double> loads;
+  double min_load = std::numeric_limits<double>::max();
+  for (const auto& [library_id, library] : state.libraries) {
+    if (library.usable_drive_count == 0) continue;
+    loads[library_id] =
+        (waiting_s[library_id] / state.model.cycle_s - library.idle_drive_count) / library.usable_drive_count;
+    min_load = std::min(min_load, loads[library_id]);
+  }
+  std::vector<catalog::LibraryCost> costs;
+  for (const auto& [library_id, library] : state.libraries) {
+    const double load_cost = std::ceil(state.tuning.library_cost_scale * (loads[library_id] - min_load));
+    costs.push_back({library_id, library.usable_drive_count == 0
+                                     ? kUnusableLibraryCost
+                                     : static_cast<int>(std::min<double>(load_cost, kMaxLoadCost))});
+  }
+  return costs;
+}
+
+// Stops the reads that only blocked users need, and the writes that would make a tape too long to repack in time.
+void stop_harmful_mounts(const ClusterState& state, const ReclaimPlan& plan, catalog::ApplyDecisions& decisions) {
+  const auto is_blocked = [&](const QueueSummary& queue) {
+    return std::ranges::binary_search(*decisions.blocked_users, queue.user);
+  };
+  for (const DriveInfo& drive : state.drives) {
+    const TapeState* tape = drive.mount && !drive.mount->should_stop ? state.find_tape(drive.mount->tape_id) : nullptr;
+    if (tape == nullptr) continue;
+    bool should_stop = false;
+    if (drive.mount->kind == MountKind::write) {
+      should_stop = !can_repack_after_write(state, *tape, 0) && !plan.exhausted_pool_ids.contains(tape->pool_id);
+    } else if (drive.mount->kind == MountKind::read && !decisions.blocked_users->empty()) {
+      const auto queues = state.recall_queues.find(tape->tape_id);
+      should_stop = queues != state.recall_queues.end() && std::ranges::all_of(queues->second, is_blocked);
+    }
+    if (should_stop) decisions.stopped_mount_ids.push_back(drive.mount->mount_id);
+  }
+}
+
+}  // namespace
+
+catalog::ApplyDecisions Policy::decide(const ClusterState& state) {
+  catalog::ApplyDecisions decisions;
+  if (!planned_at_s_ || std::abs(state.now_s - *planned_at_s_) >= state.model.cycle_s / 20) {
+    planned_at_s_ = state.now_s;
+    plan_ = plan_reclaim(state);
+    decisions.repack_tape_ids = plan_.repack_tape_ids;
+  }
+  decisions.blocked_users = select_blocked_users(state);
+
+  std::vector<Demand> demands;
+  add_read_demands(state, plan_, *decisions.blocked_users, fair_share_, demands);
+  add_write_demands(state, plan_, fair_share_, demands);
+  add_upkeep_demands(state, plan_, demands);
+  fair_share_.finish_tick();
+
+  const Assignment assignment = assign_drives(state, demands);
+  decisions.mounts = assignment.mounts;
+  decisions.stopped_mount_ids = select_preemptions(state, demands, assignment);
+  decisions.library_costs = compute_library_costs(state, assignment);
+  stop_harmful_mounts(state, plan_, decisions);
+  unload_tapes(state, assignment, decisions);
+  reroute_recalls(state, assignment, decisions);
+  return decisions;
+}
+
+void Policy::unload_tapes(const ClusterState& state, const Assignment& assignment, catalog::ApplyDecisions& decisions) {
+  std::map<LibraryId, int> empty_counts;
+  const auto unload = [&](const DriveInfo& drive) {
+    if (!try_order(unloaded_at_s_, drive.loaded_tape_id, state.now_s, state.model.cycle_s)) return;
+    decisions.mounts.push_back({drive.drive_id, drive.loaded_tape_id, MountKind::unload});
+  };
+  for (const DriveInfo& drive : state.drives) {
+    if (!drive.is_usable && !drive.mount && drive.loaded_tape_id) unload(drive);
+    if (drive.is_usable && drive.mount && drive.mount->kind == MountKind::unload) ++empty_counts[drive.library_id];
+  }
+  // An empty drive starts the next mount a rewind and an unload sooner.
+  for (const auto& [library_id, drives] : assignment.idle_drives) {
+    const int target_count = state.tuning.empty_drive_share * state.libraries.at(library_id).usable_drive_count;
+    int& empty_count = empty_counts[library_id];
+    for (auto drive = drives.rbegin(); drive != drives.rend() && empty_count < target_count; ++drive, ++empty_count) {
+      const TapeState* tape = state.find_tape((*drive)->loaded_tape_id);
+      if (tape != nullptr && tape->drive == *drive && !tape->is_appendable() && !tape->is_repacking) unload(**drive);
+    }
+  }
+}
+
+void Policy::reroute_recalls(const ClusterState& state, const Assignment& assignment,
+                             catalog::ApplyDecisions& decisions) {
+  const auto reroute = [&](TapeId tape_id, double interval_cycles) {
+    if (decisions.rerouted_tape_ids.size() >= kMaxReroutedTapes) return false;
+    if (!try_order(rerouted_at_s_, tape_id, state.now_s, interval_cycles * state.model.cycle_s)) return false;
+    decisions.rerouted_tape_ids.push_back(tape_id);
+    return true;
+  };
+  for (const auto& [tape_id, queues] : state.recall_queues) {
+    const TapeState* tape = state.find_tape(tape_id);
+    if (tape != nullptr && !state.is_mountable(*tape)) reroute(tape_id, 0.5);
+  }
+  if (!state.tuning.should_steal_reads || state.settings.tape_copies < 2) return;
+  int idle_count = 0;
+  for (const auto& [library_id, drives] : assignment.idle_drives) idle_count += drives.size();
+  for (const Demand& demand : assignment.unserved_demands) {
+    if (idle_count == 0) break;
+    const auto drives = assignment.idle_drives.find(demand.tape->library_id);
+    const bool has_idle_drive = drives != assignment.idle_drives.end() && !drives->second.empty();
+    if (demand.kind != MountKind::read || demand.tape->drive != nullptr || has_idle_drive) continue;
+    idle_count -= reroute(demand.tape->tape_id, 4);
+  }
+}
+
+}  // namespace fta::scheduler

@@ -1,0 +1,28 @@
+// The scheduling policy: from the cached state to decisions, with no I/O. docs/scheduling.md explains the rules.
+#pragma once
+
+#include "scheduler/drive_assignment.h"
+#include "scheduler/reclaim_plan.h"
+
+namespace fta::scheduler {
+
+// Not thread-safe. It remembers only hints, so a new leader starts with a new Policy.
+class Policy {
+ public:
+  // The result has no term. It assumes nothing about whether earlier decisions took effect.
+  catalog::ApplyDecisions decide(const ClusterState& state);
+
+  const std::vector<std::string>& get_alarms() const { return plan_.alarms; }
+
+ private:
+  void unload_tapes(const ClusterState& state, const Assignment& assignment, catalog::ApplyDecisions& decisions);
+  void reroute_recalls(const ClusterState& state, const Assignment& assignment, catalog::ApplyDecisions& decisions);
+
+  FairShare fair_share_;
+  ReclaimPlan plan_;
+  std::optional<double> planned_at_s_;
+  std::unordered_map<TapeId, double> rerouted_at_s_;
+  std::unordered_map<TapeId, double> unloaded_at_s_;
+};
+
+}  // namespace fta::scheduler

@@ -1,0 +1,263 @@
+#include "scheduler/reclaim_plan.h"
+
+#include <algorithm>
+
+namespace fta::scheduler {
+namespace {
+
+constexpr double kMostlyDeadRatio = 2.0 / 3;
+constexpr double kShortageDeadRatio = 0.1;
+constexpr double kStartPriority = 0.45;  // Repack starts when it needs this fraction of the time left.
+constexpr double kMaxPriority = 3;
+constexpr double kSafetyMargin = 0.15;  // The fraction of the deadline that the plan leaves unused.
+constexpr double kShortagePriority = 0.8;
+
+struct ReclaimTask {
+  const TapeState* tape = nullptr;
+  double deadline_at_s = 0;
+  double own_priority = 0;  // If it had all the drives that it can use.
+  double priority = 0;      // Given the tasks with earlier deadlines, and the later ones that it delays.
+};
+
+bool needs_erase(const TapeState& tape) {
+  return tape.is_scratch ? tape.dead_bytes > 0 || tape.tail_since_s : tape.tail_since_s && !tape.is_repacking;
+}
+
+bool needs_repack(const TapeState& tape) { return !tape.is_scratch && (tape.dead_bytes > 0 || tape.is_repacking); }
+
+bool needs_verify(const ClusterState& state, const TapeState& tape) {
+  const double interval_s = state.settings.tape_verify_interval_s;
+  return interval_s > 0 && tape.live_file_count > 0 && !tape.is_repacking &&
+         state.get_age_s(tape.verified_at_s) >= interval_s;
+}
+
+double get_dead_ratio(const TapeState& tape) {
+  return 1.0 * tape.dead_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
+}
+
+double get_live_s(const ClusterState& state, const TapeState& tape) {
+  return state.model.get_transfer_s(tape.live_bytes, tape.live_file_count);
+}
+
+// The elapsed time of a repack with enough drives: one drive reads while others write, and then one erases.
+double get_repack_latency_s(const ClusterState& state, const TapeState& tape) {
+  return 1.2 * get_live_s(state, tape) + 3 * state.model.cycle_s;
+}
+
+double get_deadline_at_s(const ClusterState& state, const TapeState& tape) {
+  const double since_s =
+      std::min(tape.oldest_delete_at_s.value_or(state.now_s), tape.tail_since_s.value_or(state.now_s));
+  return since_s + state.settings.reclaim_deadline_s;
+}
+
+double get_time_left_s(const ClusterState& state, double deadline_at_s) {
+  return deadline_at_s - kSafetyMargin * state.settings.reclaim_deadline_s - state.now_s;
+}
+
+// Returns the tasks, earliest deadline first. Twins have the same deadline and size, so they are adjacent.
+std::vector<ReclaimTask> list_reclaim_tasks(const ClusterState& state) {
+  std::vector<ReclaimTask> tasks;
+  for (const auto& [tape_id, tape] : state.tapes) {
+    if (needs_erase(tape) || needs_repack(tape)) tasks.push_back({&tape, get_deadline_at_s(state, tape)});
+  }
+  std::ranges::sort(tasks, {}, [](const ReclaimTask& task) {
+    return std::tuple(task.deadline_at_s, -task.tape->live_bytes, task.tape->tape_id);
+  });
+  // Each drive keeps about two cycles of its transfer in the buffer.
+  const double buffered_drive_count =
+      state.model.get_transfer_s(state.buffer.repack_available_bytes + state.buffer.repack_bytes) / state.model.cycle_s;
+  const double drive_count =
+      std::max(state.tuning.repack_share,
+               std::min(state.tuning.repack_share * state.usable_drive_count, std::max(1.0, buffered_drive_count)));
+  double work_s = 0;
+  for (ReclaimTask& task : tasks) {
+    if (task.tape->is_disabled) continue;
+    const bool is_repack = needs_repack(*task.tape) && task.tape->live_file_count > 0;
+    const double latency_s = is_repack ? get_repack_latency_s(state, *task.tape) : 2 * state.model.cycle_s;
+    const double time_left_s = std::max(1e-3, get_time_left_s(state, task.deadline_at_s));
+    work_s += state.model.cycle_s + (is_repack ? 2 * get_live_s(state, *task.tape) : 0);
+    task.own_priority = std::min(kMaxPriority, latency_s / time_left_s);
+    task.priority = std::min(kMaxPriority, (work_s / drive_count + 3 * state.model.cycle_s) / time_left_s);
+  }
+  double later_priority = 0;
+  for (auto task = tasks.rbegin(); task != tasks.rend(); ++task) {
+    later_priority = std::max(later_priority * (1 - 1e-4), task->priority);
+    task->priority = std::max(later_priority, task->own_priority);
+  }
+  return tasks;
+}
+
+// Starts repacks within the space of their pools, and limits how many run at once.
+class RepackStarter {
+ public:
+  RepackStarter(const ClusterState& state, ReclaimPlan& plan) : state_(state), plan_(plan) {
+    for (const auto& [pool_id, pool] : state.pools) spaces_[pool_id] = measure_pool_space(pool);
+  }
+
+  const PoolSpace& get_space(PoolId pool_id) const { return spaces_.at(pool_id); }
+
+  // `drive_multiple` limits the pool's concurrent repacks, relative to its drives.
+  void try_start(const TapeState& tape, double drive_multiple) {
+    PoolSpace& space = spaces_.at(tape.pool_id);
+    if (tape.is_repacking || tape.is_disabled || !needs_repack(tape) || started_ids_.contains(tape.tape_id)) return;
+    const bool is_twin =
+        last_tape_ != nullptr && last_tape_->pool_id != tape.pool_id && last_tape_->live_bytes == tape.live_bytes;
+    const int drive_count = state_.count_usable_drives(state_.pools.at(tape.pool_id));
+    if (!is_twin && space.repacking_count >= drive_multiple * drive_count) return;
+    // Repacks that together outgrow the free space would all stall unfinished.
+    const int64_t own_free_bytes = tape.is_appendable() ? tape.get_free_bytes() : 0;
+    if (space.repacking_bytes + tape.live_bytes > space.free_bytes - own_free_bytes) return;
+    space.free_bytes -= own_free_bytes;
+    space.repacking_bytes += tape.live_bytes;
+    ++space.repacking_count;
+    last_tape_ = &tape;
+    started_ids_.insert(tape.tape_id);
+    plan_.repack_tape_ids.push_back(tape.tape_id);
+  }
+
+ private:
+  const ClusterState& state_;
+  ReclaimPlan& plan_;
+  std::map<PoolId, PoolSpace> spaces_;
+  std::set<TapeId> started_ids_;
+  const TapeState* last_tape_ = nullptr;
+};
+
+bool is_short_of_scratch(const PoolSpace& space) { return space.scratch_count <= 2 * space.spare_count; }
+
+void start_early_repacks(const ClusterState& state, std::vector<ReclaimTask> tasks, const ReclaimPlan& plan,
+                         RepackStarter& starter) {
+  std::ranges::stable_sort(tasks, std::greater{}, [](const ReclaimTask& task) { return get_dead_ratio(*task.tape); });
+  for (const ReclaimTask& task : tasks) {
+    const TapeState& tape = *task.tape;
+    if (tape.live_file_count == 0 || tape.has_mount() || !state.is_mountable(tape)) continue;
+    // The purge of a large delete may still be emptying the tape.
+    if (state.get_age_s(tape.oldest_delete_at_s.value_or(state.now_s)) < state.model.cycle_s) continue;
+    const LibraryState& library = state.libraries.at(tape.library_id);
+    const double min_dead_ratio = plan.exhausted_pool_ids.contains(tape.pool_id) ? 0.01 : kShortageDeadRatio;
+    if (is_short_of_scratch(starter.get_space(tape.pool_id)) && tape.is_full &&
+        get_dead_ratio(tape) >= min_dead_ratio) {
+      starter.try_start(tape, 0.25);
+    } else if (get_dead_ratio(tape) >= kMostlyDeadRatio && 2 * library.idle_drive_count >= library.usable_drive_count) {
+      starter.try_start(tape, 0.1);
+    }
+  }
+}
+
+void add_deadline_alarm(const ClusterState& state, const std::vector<ReclaimTask>& tasks, ReclaimPlan& plan) {
+  const auto is_at_risk = [&](const ReclaimTask& task) {
+    return task.priority >= kMaxPriority || get_time_left_s(state, task.deadline_at_s) <= 0;
+  };
+  if (const auto task = std::ranges::find_if(tasks, is_at_risk); task != tasks.end()) {
+    plan.alarms.push_back(
+        fmt::format("reclaim_deadline_s is at risk for {} tapes; the deadline of tape {} is in {:.0f} s",
+                    std::ranges::count_if(tasks, is_at_risk), task->tape->name, task->deadline_at_s - state.now_s));
+  }
+}
+
+// The least recently verified tapes, a few at a time.
+std::vector<TapeId> select_verify_tapes(const ClusterState& state) {
+  std::vector<std::tuple<bool, double, TapeId>> due_tapes;
+  for (const auto& [tape_id, tape] : state.tapes) {
+    if (!needs_verify(state, tape) || !state.is_mountable(tape)) continue;
+    const bool is_running = tape.has_mount() && tape.drive->mount->kind == MountKind::verify;
+    if (is_running || !tape.has_mount()) due_tapes.emplace_back(!is_running, tape.verified_at_s, tape_id);
+  }
+  std::ranges::sort(due_tapes);
+  due_tapes.resize(std::min<size_t>(due_tapes.size(), 1 + state.usable_drive_count / 20));
+  std::vector<TapeId> tape_ids;
+  tape_ids.reserve(due_tapes.size());
+  for (const auto& due_tape : due_tapes) tape_ids.push_back(std::get<TapeId>(due_tape));
+  return tape_ids;
+}
+
+}  // namespace
+
+PoolSpace measure_pool_space(const PoolState& pool) {
+  PoolSpace space;
+  for (const TapeState* tape : pool.tapes) {
+    space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
+    if (tape->is_repacking && !tape->is_disabled) {
+      ++space.repacking_count;
+      space.repacking_bytes += tape->live_bytes;
+    }
+    if (!tape->is_appendable()) continue;
+    space.free_bytes += tape->get_free_bytes();
+    space.scratch_count += tape->is_scratch && !(tape->has_mount() && tape->drive->mount->kind == MountKind::write);
+  }
+  const int64_t needed_count =
+      (space.repacking_bytes + space.max_capacity_bytes - 1) / std::max<int64_t>(1, space.max_capacity_bytes);
+  const int64_t tape_count = pool.tapes.size();
+  space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / 200, needed_count);
+  return space;
+}
+
+bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles) {
+  if (tape.is_scratch) return true;
+  const double latency_s = get_repack_latency_s(state, tape) + write_cycles * state.model.cycle_s;
+  // A deadline that no tape could meet must not cut every tape short.
+  return get_live_s(state, tape) < state.model.cycle_s ||
+         latency_s < 0.7 * get_time_left_s(state, get_deadline_at_s(state, tape));
+}
+
+double ReclaimPlan::get_priority(TapeId tape_id) const {
+  const auto entry = priorities.find(tape_id);
+  return entry == priorities.end() ? max_priority : entry->second;
+}
+
+ReclaimPlan plan_reclaim(const ClusterState& state) {
+  ReclaimPlan plan;
+  RepackStarter starter(state, plan);
+  for (const auto& [pool_id, pool] : state.pools) {
+    const PoolSpace& space = starter.get_space(pool_id);
+    if (space.scratch_count > space.spare_count) continue;
+    plan.exhausted_pool_ids.insert(pool_id);
+    plan.alarms.push_back(fmt::format("pool {} has no scratch tape for new files ({} held back for repack)", pool_id,
+                                      space.scratch_count));
+  }
+  const std::vector<ReclaimTask> tasks = list_reclaim_tasks(state);
+  for (const ReclaimTask& task : tasks) {
+    const TapeState& tape = *task.tape;
+    const bool is_late = get_time_left_s(state, task.deadline_at_s) < kSafetyMargin * state.settings.reclaim_deadline_s;
+    if (tape.dead_bytes > 0 && (task.priority >= kStartPriority || is_late)) {
+      starter.try_start(tape, task.own_priority >= kStartPriority ? 4 : 2);
+    }
+    if (needs_erase(tape)) plan.erase_tape_ids.push_back(tape.tape_id);
+    if (!needs_erase(tape) && !tape.is_repacking) continue;
+    double priority = std::max(task.priority, is_late ? kStartPriority : 0);
+    if (tape.is_repacking) {
+      const bool is_needed_now = tape.intact_length || is_short_of_scratch(starter.get_space(tape.pool_id));
+      priority = std::max(priority, is_needed_now ? kShortagePriority : 0);
+      plan.max_priority = std::max(plan.max_priority, priority);
+    }
+    plan.priorities[tape.tape_id] = priority;
+  }
+  start_early_repacks(state, tasks, plan, starter);
+  add_deadline_alarm(state, tasks, plan);
+  plan.verify_tape_ids = select_verify_tapes(state);
+  return plan;
+}
+
+void add_upkeep_demands(const ClusterState& state, const ReclaimPlan& plan, std::vector<Demand>& demands) {
+  const auto add_demand = [&](MountKind kind, const TapeState& tape, double priority, double remaining_s) {
+    const bool is_running = tape.has_mount() && tape.drive->mount->kind == kind;
+    if (!state.is_mountable(tape) || (tape.has_mount() && !is_running)) return;
+    demands.push_back({.kind = kind,
+                       .tape = &tape,
+                       .is_running = is_running,
+                       .priority = std::max(priority, kBackgroundPriority / 2),
+                       .remaining_s = remaining_s});
+  };
+  for (const TapeId tape_id : plan.erase_tape_ids) {
+    const TapeState* tape = state.find_tape(tape_id);
+    if (tape != nullptr && needs_erase(*tape)) add_demand(MountKind::erase, *tape, plan.get_priority(tape_id), 0);
+  }
+  for (const TapeId tape_id : plan.verify_tape_ids) {
+    const TapeState* tape = state.find_tape(tape_id);
+    if (tape == nullptr || !needs_verify(state, *tape)) continue;
+    const double overdue_ratio = state.get_age_s(tape->verified_at_s) / state.settings.tape_verify_interval_s - 1;
+    add_demand(MountKind::verify, *tape, std::min(0.1, overdue_ratio / 10), get_live_s(state, *tape));
+  }
+}
+
+}  // namespace fta::scheduler

@@ -1,0 +1,44 @@
+// Decides which tapes to repack, erase and verify, and how urgent each is.
+#pragma once
+
+#include "scheduler/demand.h"
+
+namespace fta::scheduler {
+
+struct PoolSpace {
+  int scratch_count = 0;  // Less those that have a write mount.
+  int spare_count = 0;    // How many scratch tapes only repack may take.
+  int repacking_count = 0;
+  int64_t max_capacity_bytes = 0;
+  int64_t free_bytes = 0;
+  int64_t repacking_bytes = 0;  // Live bytes that are still to be rewritten.
+};
+
+PoolSpace measure_pool_space(const PoolState& pool);
+
+// False if, after `write_cycles` more of writing, the tape would hold more than one drive can read back in time for the
+// reclaim deadline of its oldest delete, or of a delete now.
+bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles);
+
+struct ReclaimPlan {
+  std::vector<TapeId> repack_tape_ids;  // To start now.
+  // The tapes that are being repacked or need an erase. A priority of 1 means that the deadline is met only if the
+  // work gets its share of the drives from now on.
+  std::unordered_map<TapeId, double> priorities;
+  double max_priority = 0;
+  std::vector<TapeId> erase_tape_ids;
+  std::vector<TapeId> verify_tape_ids;
+  std::set<PoolId> exhausted_pool_ids;  // Ingest can get no new tape.
+  std::vector<std::string> alarms;
+
+  // Repack can read from another copy, whose tape has no priority of its own.
+  double get_priority(TapeId tape_id) const;
+};
+
+// Takes time linear in the number of tapes, so the policy calls it less often than it decides.
+ReclaimPlan plan_reclaim(const ClusterState& state);
+
+// Appends the erase and verify mounts of `plan` that are still needed.
+void add_upkeep_demands(const ClusterState& state, const ReclaimPlan& plan, std::vector<Demand>& demands);
+
+}  // namespace fta::scheduler

@@ -1,0 +1,40 @@
+// The policy's constants. Times are in mount cycles (DriveModel::cycle_s) and shares are fractions of the drives, so
+// one set of values serves every cluster. Only the simulator overrides them; journal/scheduling-policy.md has the
+// gains.
+#pragma once
+
+#include "common/fields.h"
+
+namespace fta::scheduler {
+
+struct Tuning {
+  // The waits at which each class reaches priority 1.
+  double interactive_wait_cycles = 2.2;
+  double bulk_wait_cycles = 7.5;
+  double ingest_wait_cycles = 0.8;
+  int interactive_file_count = 10;  // The largest request that is interactive.
+
+  // A claimant that holds more than its share has a priority under 1, however long its jobs have waited.
+  double interactive_share = 0.25;  // Per user.
+  double bulk_share = 0.1;          // Per user.
+  double ingest_share = 1;          // Of the pool's drives. Grows with the buffer fill.
+
+  double write_horizon_cycles = 0.7;  // Write mounts are sized to clear the backlog in this time.
+  double rate_window_cycles = 0.7;    // The time constant of the ingest rate estimate.
+  double loaded_tape_factor = 1.4;    // Multiplies the priority of work that needs no load.
+  double preemption_factor = 1.5;     // Must exceed loaded_tape_factor, or a preempted mount restarts.
+  double urgent_priority = 0.7;       // A demand from this priority on preempts after the short quantum.
+  double short_quantum_cycles = 2;
+  double long_quantum_cycles = 10;
+  double write_interrupt_priority = 0.6;  // A read from this priority on stops the write mount of its own tape.
+  double empty_drive_share = 0.1;         // Idle tapes are unloaded ahead of need until this share is empty.
+  double library_cost_scale = 20;         // Zero: new recalls ignore the libraries' load.
+  bool should_steal_reads = true;         // Moves waiting recalls to the other copy while its library has idle drives.
+  double repack_share = 0.3;              // The share of the drives that the reclaim plan counts on.
+  FTA_FIELDS(Tuning, interactive_wait_cycles, bulk_wait_cycles, ingest_wait_cycles, interactive_file_count,
+             interactive_share, bulk_share, ingest_share, write_horizon_cycles, rate_window_cycles, loaded_tape_factor,
+             preemption_factor, urgent_priority, short_quantum_cycles, long_quantum_cycles, write_interrupt_priority,
+             empty_drive_share, library_cost_scale, should_steal_reads, repack_share)
+};
+
+}  // namespace fta::scheduler

@@ -1,0 +1,113 @@
+#include "scheduler/write_demands.h"
+
+#include <algorithm>
+
+namespace fta::scheduler {
+namespace {
+
+constexpr double kMinWritePriority = 0.05;
+
+// Includes an upper bound of the framing.
+bool has_room(const TapeState& tape, int64_t file_bytes) {
+  return tape.get_free_bytes() >= file_bytes + file_bytes / 1000 + 1000;
+}
+
+// From 1 for a buffer that is under half full of unarchived data, to 3 for one that refuses writes.
+double get_fill_factor(const BufferState& buffer) {
+  const double fill =
+      1.0 * buffer.ingest_bytes / std::max<int64_t>(1, buffer.ingest_bytes + buffer.ingest_available_bytes);
+  return std::max(1.0, 4 * fill - 1);
+}
+
+// The priority of each further drive is the queue's wait at the horizon without that drive, relative to the target.
+std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id, bool is_repack, double target_wait_s) {
+  const PoolState& pool = state.pools.at(pool_id);
+  const QueueSummary& queue = is_repack ? pool.repack_queue : pool.ingest_queue;
+  const double horizon_s = (is_repack ? 1 : state.tuning.write_horizon_cycles) * state.model.cycle_s;
+  const double arriving_bytes = is_repack ? 0 : std::max(0.0, pool.ingest_bytes_per_s) * horizon_s;
+  const double work_s = state.model.get_transfer_s(queue.byte_count + arriving_bytes, queue.job_count);
+  const double age_s = queue.job_count > 0 ? state.get_age_s(queue.oldest_at_s) : 0;
+
+  std::vector<Demand> demands = list_write_mounts(state, pool_id, is_repack);
+  const size_t max_count = std::min<size_t>(demands.size() + queue.job_count, state.count_usable_drives(pool));
+  for (size_t index = 0; index < std::max(max_count, demands.size()); ++index) {
+    const double wait_s = index == 0 ? age_s + horizon_s : work_s / index - horizon_s;
+    if (wait_s <= 0) break;
+    if (index == demands.size())
+      demands.push_back({.kind = MountKind::write, .is_repack = is_repack, .pool_id = pool_id});
+    demands[index].priority = kMinWritePriority + wait_s / target_wait_s;
+  }
+  return demands;
+}
+
+}  // namespace
+
+std::vector<Demand> list_write_mounts(const ClusterState& state, PoolId pool_id, bool is_repack) {
+  std::vector<Demand> demands;
+  for (const DriveInfo& drive : state.drives) {
+    if (!drive.mount || drive.mount->kind != MountKind::write || drive.mount->is_repack != is_repack) continue;
+    const TapeState* tape = state.find_tape(drive.mount->tape_id);
+    if (tape == nullptr || tape->pool_id != pool_id || drive.mount->should_stop) continue;
+    demands.push_back(
+        {.kind = MountKind::write, .is_repack = is_repack, .tape = tape, .pool_id = pool_id, .is_running = true});
+  }
+  std::ranges::sort(demands, {}, [](const Demand& demand) { return demand.tape->drive->mount->mount_id; });
+  return demands;
+}
+
+void add_write_demands(const ClusterState& state, const ReclaimPlan& plan, FairShare& fair_share,
+                       std::vector<Demand>& demands) {
+  const Tuning& tuning = state.tuning;
+  const double fill_factor = get_fill_factor(state.buffer);
+  const double ingest_wait_s = tuning.ingest_wait_cycles * state.model.cycle_s / fill_factor;
+  const double repack_wait_s = 2 * state.model.cycle_s;
+  for (const auto& [pool_id, pool] : state.pools) {
+    const double drive_count = state.count_usable_drives(pool);
+    fair_share.add_demands(
+        {fmt::format("ingest/{}", pool_id), tuning.ingest_share * fill_factor * drive_count, 4 * ingest_wait_s},
+        size_write_mounts(state, pool_id, false, ingest_wait_s), state.now_s, demands);
+    // Rewrites outrank the reads that feed them, so that repack does not accumulate in the buffer.
+    const double max_priority = std::max(0.5, 1.2 * plan.max_priority);
+    std::vector<Demand> repack_demands = size_write_mounts(state, pool_id, true, repack_wait_s / max_priority);
+    fair_share.add_demands(
+        {fmt::format("repack/{}", pool_id), tuning.repack_share * max_priority * drive_count, 4 * repack_wait_s},
+        std::move(repack_demands), state.now_s, demands);
+  }
+}
+
+std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const PoolState& pool, bool is_repack) {
+  const QueueSummary& queue = is_repack ? pool.repack_queue : pool.ingest_queue;
+  const PoolSpace space = measure_pool_space(pool);
+  int scratch_count = is_repack ? space.scratch_count : space.scratch_count - space.spare_count;
+  // A repack has taken a spare tape, and needs what is left of it.
+  if (scratch_count < 0 && space.repacking_count > 0) return {};
+
+  std::vector<std::pair<std::array<int64_t, 6>, const TapeState*>> ranked_tapes;
+  for (const TapeState* tape : pool.tapes) {
+    if (!tape->is_appendable() || (tape->drive != nullptr && !tape->is_loaded_and_idle())) continue;
+    if (!state.is_mountable(*tape)) continue;
+    // A mount on a tape with no room marks it full. A scratch tape cannot be marked, so it would be mounted for ever.
+    if (tape->is_scratch && !has_room(*tape, queue.byte_count / std::max<int64_t>(1, queue.job_count)) &&
+        tape->capacity_bytes < space.max_capacity_bytes) {
+      continue;
+    }
+    const bool is_suitable = has_room(*tape, queue.max_file_bytes) && can_repack_after_write(state, *tape, 2) &&
+                             (tape->is_scratch || !state.recall_queues.contains(tape->tape_id));
+    const bool is_same_kind = tape->is_scratch || tape->is_repack_target == is_repack;
+    const int64_t preferred_bytes =
+        tape->is_scratch ? tape->capacity_bytes + (tape->dead_bytes > 0) : tape->end_position;
+    ranked_tapes.push_back(
+        {{!is_suitable, tape->drive == nullptr, tape->is_scratch, !is_same_kind, -preferred_bytes, tape->tape_id.value},
+         tape});
+  }
+  const size_t sorted_count = std::min<size_t>(ranked_tapes.size(), state.usable_drive_count + space.spare_count);
+  std::ranges::partial_sort(ranked_tapes, ranked_tapes.begin() + sorted_count);
+  ranked_tapes.resize(sorted_count);
+  std::vector<const TapeState*> tapes;
+  for (const auto& [rank, tape] : ranked_tapes) {
+    if (!tape->is_scratch || scratch_count-- > 0) tapes.push_back(tape);
+  }
+  return tapes;
+}
+
+}  // namespace fta::scheduler

@@ -1,0 +1,20 @@
+// Sizes the write mounts of each pool, and chooses their tapes.
+#pragma once
+
+#include "scheduler/demand.h"
+#include "scheduler/reclaim_plan.h"
+
+namespace fta::scheduler {
+
+// Returns the demands, with no priority yet, of the pool's running write mounts of one queue, oldest first.
+std::vector<Demand> list_write_mounts(const ClusterState& state, PoolId pool_id, bool is_repack);
+
+// Appends the running write mounts and those that the backlog and the ingest rate call for.
+void add_write_demands(const ClusterState& state, const ReclaimPlan& plan, FairShare& fair_share,
+                       std::vector<Demand>& demands);
+
+// Returns the tapes on which a new mount of one queue of `pool` can start, best first: loaded, then partly written,
+// then scratch. Ingest does not get the spare tapes.
+std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const PoolState& pool, bool is_repack);
+
+}  // namespace fta::scheduler
