@@ -1,0 +1,81 @@
+#include "gateway/call.h"
+
+#include <openssl/sha.h>
+
+#include <cmath>
+
+#include "common/path.h"
+#include "common/random.h"
+
+namespace fta::gateway {
+
+Result<catalog::RequestIdentity> Call::get_identity() const {
+  constexpr size_t kMaxKeyBytes = 255;
+  const auto key = exchange.request().headers.find("Idempotency-Key");
+  if (!key) return catalog::RequestIdentity{principal.subject, generate_random_id(), false};
+  if (key->empty() || key->size() > kMaxKeyBytes || !is_printable_text(*key)) {
+    return make_error(ErrorCode::invalid_argument, "Idempotency-Key must be 1 to {} bytes of text", kMaxKeyBytes);
+  }
+  return catalog::RequestIdentity{principal.subject, std::string(*key), true};
+}
+
+Result<bool> Call::forbids_overwrite() const {
+  const std::string_view value = get_header("Overwrite");
+  if (value == "F" || value == "f") return true;
+  if (value == "T" || value == "t" || value.empty()) return false;
+  return make_error(ErrorCode::invalid_argument, "Overwrite must be T or F");
+}
+
+Result<catalog::Entry> Call::look_up_visible_entry() const {
+  if (!principal.allows_at_or_below(auth::Permission::stat, path)) {
+    FTA_TRY(principal.require(auth::Permission::stat, path));
+  }
+  catalog::Entry entry = FTA_TRY(gateway.catalog().call(catalog::LookUpEntry{.path = path}));
+  if (!entry.is_directory) FTA_TRY(principal.require(auth::Permission::stat, path));
+  return entry;
+}
+
+Status Call::respond_with_error(const Error& error, std::optional<int> status) const {
+  if (exchange.has_begun_response()) return tl::unexpected(error);
+  http::Response response = http::make_problem_response(error, status);
+  if (error.code == ErrorCode::not_on_disk || error.code == ErrorCode::buffer_full) {
+    response.headers.set("Retry-After", std::to_string(std::lround(gateway.settings().retry_after_s)));
+  }
+  return exchange.respond(response);
+}
+
+tl::unexpected<Error> make_overwrite_error(std::string_view path, bool is_exclusive) {
+  if (is_exclusive) return make_error(ErrorCode::precondition_failed, "{} already exists", path);
+  return make_error(ErrorCode::permission_denied, "{} already exists, and replacing it needs storage.modify", path);
+}
+
+std::string derive_request_id(std::string_view user, std::string_view key) {
+  const std::string input = fmt::format("{}\n{}", user, key);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), hash.data());
+  return fmt::format("{:02x}", fmt::join(std::span(hash).first(16), ""));
+}
+
+std::string get_public_url(const Gateway& gateway, const http::Request& request) {
+  const std::string node_url = get_node_url(gateway.context.config, gateway.context.node);
+  const std::string_view host = request.headers.get("Host");
+  const std::string url = fmt::format("{}://{}", node_url.substr(0, node_url.find(':')), host);
+  return host.find_first_of("/?#@") == std::string_view::npos && http::parse_url(url) ? url : node_url;
+}
+
+Status StreamedResponse::append(std::string_view text) {
+  constexpr size_t kChunkBytes = 256 << 10;
+  response_.body += text;
+  if (response_.body.size() < kChunkBytes) return {};
+  if (!exchange_.has_begun_response()) FTA_TRY(exchange_.begin_response(response_.status, response_.headers, {}));
+  FTA_TRY(exchange_.write(response_.body));
+  response_.body.clear();
+  return {};
+}
+
+Status StreamedResponse::finish() {
+  if (!exchange_.has_begun_response()) return exchange_.respond(response_);
+  return response_.body.empty() ? Status() : exchange_.write(response_.body);
+}
+
+}  // namespace fta::gateway

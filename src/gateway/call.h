@@ -1,0 +1,53 @@
+// One authenticated request, and the helpers that its handlers share.
+#pragma once
+
+#include "gateway/gateway.h"
+
+namespace fta::gateway {
+
+struct Call {
+  Gateway& gateway;
+  http::Exchange& exchange;
+  const auth::Principal& principal;
+  std::string path;  // Canonical.
+
+  std::string_view get_header(std::string_view name) const { return exchange.request().headers.get(name); }
+
+  // Returns the identity of this mutation (R2), from Idempotency-Key if the request has one.
+  Result<catalog::RequestIdentity> get_identity() const;
+
+  // True for "Overwrite: F".
+  Result<bool> forbids_overwrite() const;
+
+  // Finds `path`. A directory above the token's scope is visible too, since clients look up the ancestors of a file.
+  Result<catalog::Entry> look_up_visible_entry() const;
+
+  // Answers with a problem, with `status` in place of the error's usual one if it is given.
+  Status respond_with_error(const Error& error, std::optional<int> status = {}) const;
+};
+
+// Explains why an existing file was not replaced. Never 409, after which gfal2 deletes the file.
+tl::unexpected<Error> make_overwrite_error(std::string_view path, bool is_exclusive);
+
+// Returns the same 32 hexadecimal digits for the same arguments, so that a repeat finds its stage request.
+std::string derive_request_id(std::string_view user, std::string_view key);
+
+// Returns the URL of this node as the client addressed it, without a trailing slash.
+std::string get_public_url(const Gateway& gateway, const http::Request& request);
+
+// A response body of any length in bounded memory. A short body is sent with Content-Length, and an error that
+// interrupts it still gets its own status; a long one is chunked.
+class StreamedResponse {
+ public:
+  StreamedResponse(http::Exchange& exchange, int status, std::string content_type)
+      : exchange_(exchange), response_{status, {{"Content-Type", std::move(content_type)}}} {}
+
+  Status append(std::string_view text);
+  Status finish();
+
+ private:
+  http::Exchange& exchange_;
+  http::Response response_;
+};
+
+}  // namespace fta::gateway

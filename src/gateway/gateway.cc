@@ -1,0 +1,108 @@
+#include "gateway/gateway.h"
+
+#include <algorithm>
+
+#include "common/path.h"
+#include "gateway/bulk_api.h"
+#include "gateway/get_file.h"
+#include "gateway/paths.h"
+#include "gateway/put_file.h"
+#include "gateway/third_party_copy.h"
+#include "gateway/webdav.h"
+
+namespace fta::gateway {
+namespace {
+
+constexpr const char* kAllowedMethods = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, MOVE, COPY, PROPFIND";
+
+struct MethodHandler {
+  std::string_view method;
+  Status (*handle)(const Call&);
+  bool is_mutation;
+};
+
+Status handle_options(const Call& call) {
+  return call.exchange.respond({200, {{"DAV", "1"}, {"Allow", kAllowedMethods}}});
+}
+
+constexpr std::array<MethodHandler, 9> kMethodHandlers{{{"GET", handle_get, false},
+                                                        {"HEAD", handle_head, false},
+                                                        {"PROPFIND", handle_propfind, false},
+                                                        {"OPTIONS", handle_options, false},
+                                                        {"PUT", handle_put, true},
+                                                        {"DELETE", handle_delete, true},
+                                                        {"MKCOL", handle_mkcol, true},
+                                                        {"MOVE", handle_move, true},
+                                                        {"COPY", handle_copy, true}}};
+
+// A bearer token takes precedence over a signature, because gfal2 reuses a redirect after its signature has expired.
+Result<std::shared_ptr<const auth::Principal>> authenticate(const Gateway& gateway, const http::Request& request) {
+  auto principal = gateway.context.authenticate(request);
+  const std::string_view signature = request.get_parameter(kSignatureParameter);
+  if (principal || signature.empty()) return principal;
+  const std::string path = FTA_TRY(normalize_path(request.path));
+  FTA_TRY(gateway.context.tokens.verify_url(signature, request.method, path));
+  return std::make_shared<const auth::Principal>(auth::Principal{"signed-url", {{auth::Permission::read, path}}});
+}
+
+Status handle_request(Gateway& gateway, http::Exchange& exchange) {
+  const http::Request& request = exchange.request();
+  const auto principal = FTA_TRY(authenticate(gateway, request));
+  // A client that sends a fragment would otherwise act on a file that it did not name.
+  if (request.target.find('#') != std::string::npos) {
+    return make_error(ErrorCode::invalid_argument, "the URL has a fragment; write # in a path as %23");
+  }
+  const Call call{gateway, exchange, *principal, FTA_TRY(normalize_path(request.path))};
+  const auto handler = std::ranges::find(kMethodHandlers, request.method, &MethodHandler::method);
+  const bool is_mutation = handler != kMethodHandlers.end() && handler->is_mutation;
+  if (is_within_directory(call.path, kApiPrefix) && (!is_mutation || request.method == "DELETE")) {
+    return handle_api_call(call);
+  }
+  if (handler == kMethodHandlers.end()) {
+    http::Response response = http::make_problem_response(
+        {ErrorCode::invalid_argument, fmt::format("method {} is not supported on files", request.method)}, 405);
+    response.headers.set("Allow", kAllowedMethods);
+    return exchange.respond(response);
+  }
+  if (is_mutation) {
+    FTA_TRY(check_not_reserved(call.path));
+    // The catalog cannot test it atomically, and ignoring it could destroy a file that the client has not seen.
+    if (request.headers.find("If-Match")) {
+      return make_error(ErrorCode::invalid_argument, "If-Match is supported on GET and HEAD only");
+    }
+  }
+  return handler->handle(call);
+}
+
+GatewayMetrics register_metrics(prometheus::Registry& registry) {
+  const auto add_counter = [&](const char* name, const char* help) -> prometheus::Counter& {
+    return prometheus::BuildCounter()
+        .Name(fmt::format("fta_gateway_{}_total", name))
+        .Help(help)
+        .Register(registry)
+        .Add({});
+  };
+  return {add_counter("stored_files", "Files committed."),
+          add_counter("stored_bytes", "Bytes of the files committed."),
+          add_counter("refused_uploads", "Uploads refused because the buffer was full."),
+          add_counter("sent_bytes", "File bytes sent to clients."),
+          add_counter("truncated_reads", "Reads that ended short of Content-Length."),
+          add_counter("offline_reads", "Reads of files that were not on disk."),
+          add_counter("staged_files", "Files submitted in stage requests.")};
+}
+
+}  // namespace
+
+std::unique_ptr<Gateway> start_gateway(node::NodeContext& context, buffer::BufferNode& buffer) {
+  std::unique_ptr<Gateway> gateway(
+      new Gateway{context, buffer, register_metrics(context.metrics),
+                  http::Client({.tls_ca_file = context.config.settings.third_party_copy_ca_file})});
+  context.router.set_fallback(
+      [&shared = *gateway](http::Exchange& exchange) { return handle_request(shared, exchange); });
+  context.router.add_route("GET", "/.well-known/wlcg-tape-rest-api", [&shared = *gateway](http::Exchange& exchange) {
+    return handle_discovery(shared, exchange);
+  });
+  return gateway;
+}
+
+}  // namespace fta::gateway

@@ -1,0 +1,39 @@
+// The public HTTP API of a buffer node. See docs/api.md.
+#pragma once
+
+#include <prometheus/counter.h>
+
+#include <memory>
+
+#include "buffer/buffer_node.h"
+#include "gateway/cleanup_queue.h"
+#include "node/context.h"
+
+namespace fta::gateway {
+
+struct GatewayMetrics {
+  prometheus::Counter& stored_files;
+  prometheus::Counter& stored_bytes;
+  prometheus::Counter& refused_uploads;
+  prometheus::Counter& sent_bytes;
+  prometheus::Counter& truncated_reads;
+  prometheus::Counter& offline_reads;
+  prometheus::Counter& staged_files;
+};
+
+// What all requests share. Thread-safe.
+struct Gateway {
+  node::NodeContext& context;
+  buffer::BufferNode& buffer;
+  GatewayMetrics metrics;
+  http::Client external_client;  // For third-party copy. It has no token of this cluster.
+  CleanupQueue cleanups;
+
+  const Settings& settings() const { return context.config.settings; }
+  catalog::Catalog& catalog() const { return context.catalog(); }
+};
+
+// Registers the routes. The result must outlive the HTTP server.
+std::unique_ptr<Gateway> start_gateway(node::NodeContext& context, buffer::BufferNode& buffer);
+
+}  // namespace fta::gateway

@@ -1,0 +1,213 @@
+#include "gateway/get_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "catalog/stage_operations.h"
+#include "common/fault_point.h"
+#include "common/random.h"
+
+namespace fta::gateway {
+namespace {
+
+constexpr const char* kContentType = "application/octet-stream";
+constexpr double kSignedUrlLifetimeS = 300;
+
+int64_t get_end(const ByteRange& range) { return range.offset + range.length; }
+
+int64_t sum_lengths(std::span<const ByteRange> ranges) {
+  return std::transform_reduce(ranges.begin(), ranges.end(), int64_t{0}, std::plus(), std::mem_fn(&ByteRange::length));
+}
+
+// Returns the end of the ascending run of nearby ranges that starts `ranges`. Reading through a small gap costs less
+// than opening another reader.
+int64_t find_run_end(std::span<const ByteRange> ranges) {
+  constexpr int64_t kMaxGapBytes = 256 << 10;
+  const auto last = std::ranges::adjacent_find(ranges, [](const ByteRange& previous, const ByteRange& next) {
+    return next.offset < get_end(previous) || next.offset > get_end(previous) + kMaxGapBytes;
+  });
+  return get_end(last == ranges.end() ? ranges.back() : *last);
+}
+
+http::Headers make_entity_headers(const catalog::Entry& entry) {
+  return {{"Content-Type", kContentType},
+          {"X-Content-Type-Options", "nosniff"},
+          {"Accept-Ranges", "bytes"},
+          {"ETag", format_etag(entry.file_id)},
+          {"Last-Modified", http::format_http_date(entry.created_at_s)},
+          {"Digest", format_digest(entry.adler32)}};
+}
+
+// Evaluates If-Match and If-None-Match. Returns true if the answer is 304.
+Result<bool> check_preconditions(const Call& call, const catalog::Entry& entry) {
+  const std::string etag = format_etag(entry.file_id);
+  const std::string_view if_match = call.get_header("If-Match");
+  if (!if_match.empty() && !matches_etag(if_match, etag, /*accepts_weak=*/false)) {
+    return make_error(ErrorCode::precondition_failed, "the ETag of {} is {}, which If-Match lacks", call.path, etag);
+  }
+  return matches_etag(call.get_header("If-None-Match"), etag, /*accepts_weak=*/true);
+}
+
+// Returns the signed URL of a node that holds `entry`, unless this node should send the `byte_count` bytes itself.
+std::optional<std::string> choose_redirect(const Call& call, const catalog::Entry& entry, int64_t byte_count) {
+  const node::NodeContext& context = call.gateway.context;
+  if (byte_count < call.gateway.settings().redirect_threshold_bytes ||
+      call.exchange.request().query.contains(kSignatureParameter) ||
+      call.get_header("Prefer").find("no-redirect") != std::string_view::npos ||
+      std::ranges::count(entry.replicas, context.membership.node_id(), &catalog::ReplicaLocation::node_id) > 0) {
+    return std::nullopt;
+  }
+  const NodeId node_id = entry.replicas[std::random_device()() % entry.replicas.size()].node_id;
+  const auto node_list = context.membership.get_nodes();
+  const auto node = std::ranges::find(node_list->nodes, node_id, &catalog::NodeInfo::node_id);
+  if (node == node_list->nodes.end()) return std::nullopt;
+  // The signature covers the path, not the file id, so that a replacement in between does not turn into a 404.
+  const std::string signature = context.tokens.sign_url("GET", call.path, kSignedUrlLifetimeS);
+  return node->url + http::encode_path(call.path) + http::format_query({{kSignatureParameter, signature}});
+}
+
+std::string format_content_range(const ByteRange& range, int64_t file_size) {
+  return fmt::format("bytes {}-{}/{}", range.offset, get_end(range) - 1, file_size);
+}
+
+// The response begins with the first verified bytes, so that an earlier error still gets its own status.
+Status send_ranges(const Call& call, const catalog::Entry& entry, const std::vector<ByteRange>& ranges, int status) {
+  http::Headers headers = make_entity_headers(entry);
+  int64_t content_length = sum_lengths(ranges);
+  std::vector<std::string> part_heads(ranges.size());
+  std::string closing_delimiter;
+  if (ranges.size() > 1) {
+    const std::string boundary = generate_random_id();
+    headers.set("Content-Type", "multipart/byteranges; boundary=" + boundary);
+    for (size_t index = 0; index < ranges.size(); ++index) {
+      part_heads[index] = fmt::format("\r\n--{}\r\nContent-Type: {}\r\nContent-Range: {}\r\n\r\n", boundary,
+                                      kContentType, format_content_range(ranges[index], entry.size));
+      content_length += part_heads[index].size();
+    }
+    closing_delimiter = fmt::format("\r\n--{}--\r\n", boundary);
+    content_length += closing_delimiter.size();
+  } else if (status == 206) {
+    headers.set("Content-Range", format_content_range(ranges[0], entry.size));
+  }
+  http::Exchange& exchange = call.exchange;
+  FTA_TRY(read_ranges(call.gateway, entry, ranges, [&](size_t range_index, std::string_view data) -> Status {
+    if (!exchange.has_begun_response()) FTA_TRY(exchange.begin_response(status, headers, content_length));
+    const std::string part_head = std::exchange(part_heads[range_index], {});
+    return exchange.write(std::array<std::string_view, 2>{part_head, data});
+  }));
+  return closing_delimiter.empty() ? Status() : exchange.write(closing_delimiter);
+}
+
+Status send_file(const Call& call, const catalog::Entry& entry) {
+  if (entry.is_directory) {
+    return make_error(ErrorCode::is_a_directory, "{} is a directory; PROPFIND lists it", call.path);
+  }
+  if (FTA_TRY(check_preconditions(call, entry))) return call.exchange.respond({304, make_entity_headers(entry)});
+  // A date in If-Range never matches: a file can be replaced within one second.
+  const std::string_view if_range = call.get_header("If-Range");
+  const bool is_range_current = if_range.empty() || if_range == format_etag(entry.file_id);
+  const auto requested = FTA_TRY(parse_byte_ranges(is_range_current ? call.get_header("Range") : "", entry.size));
+  if (requested && requested->empty()) {
+    http::Response response = http::make_problem_response(
+        {ErrorCode::invalid_argument, fmt::format("Range selects none of the {} bytes of the file", entry.size)}, 416);
+    response.headers.set("Content-Range", fmt::format("bytes */{}", entry.size));
+    return call.exchange.respond(response);
+  }
+  if (entry.size == 0) return call.exchange.respond({200, make_entity_headers(entry)});
+  FTA_TRY(require_disk_copy(call, entry));
+  const std::vector<ByteRange> ranges = requested.value_or(std::vector<ByteRange>{{0, entry.size}});
+  if (const auto url = choose_redirect(call, entry, sum_lengths(ranges))) {
+    return call.exchange.respond({307,
+                                  {{"Location", *url}, {"Content-Type", "text/plain"}},
+                                  "The file is on another node: follow Location (curl -L).\n"});
+  }
+  return send_ranges(call, entry, ranges, requested ? 206 : 200);
+}
+
+}  // namespace
+
+Status read_ranges(Gateway& gateway, const catalog::Entry& entry, std::span<const ByteRange> ranges,
+                   const RangeSink& sink) {
+  std::unique_ptr<buffer::ReplicaReader> reader;
+  std::string_view block;  // The bytes from `position` on that `reader` has returned.
+  int64_t position = 0;
+  int64_t run_end = 0;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const ByteRange& range = ranges[index];
+    if (position == run_end) {
+      position = range.offset;
+      run_end = find_run_end(ranges.subspan(index));
+      FTA_FAULT_POINT("read.before_open");
+      reader = FTA_TRY(gateway.buffer.replica_client().open_reader({entry.file_id, entry.size, entry.adler32},
+                                                                   entry.replicas, position, run_end - position));
+    }
+    while (position < get_end(range)) {
+      if (block.empty()) block = FTA_TRY(reader->read());
+      if (block.empty()) return make_error(ErrorCode::io_error, "file {} ended at offset {}", entry.file_id, position);
+      const bool is_gap = position < range.offset;
+      const std::string_view data = block.substr(0, (is_gap ? range.offset : get_end(range)) - position);
+      block.remove_prefix(data.size());
+      position += data.size();
+      if (is_gap) continue;
+      if (index + 1 == ranges.size() && position == get_end(range)) {
+        FTA_FAULT_POINT("read.before_confirm");
+        FTA_TRY(gateway.catalog().call(catalog::LookUpEntry{.file_id = entry.file_id}));
+      }
+      FTA_TRY(sink(index, data));
+      gateway.metrics.sent_bytes.Increment(data.size());
+    }
+  }
+  return {};
+}
+
+Status require_disk_copy(const Call& call, const catalog::Entry& entry) {
+  if (entry.size == 0 || !entry.replicas.empty()) return {};
+  call.gateway.metrics.offline_reads.Increment();
+  const auto code = ErrorCode::not_on_disk;
+  if (entry.locality == catalog::Locality::lost) return make_error(code, "{} has no healthy copy", call.path);
+  if (!call.principal.allows(auth::Permission::stage, call.path)) {
+    return make_error(code, "{} is not on disk, and recalling it needs storage.stage", call.path);
+  }
+  FTA_TRY(call.gateway.catalog().call(catalog::StageFiles{
+      .request_id = derive_request_id(call.principal.subject, fmt::format("read {}", entry.file_id)),
+      .user = call.principal.subject,
+      .files = {{.path = call.path, .pin_lifetime_s = call.gateway.settings().read_pin_lifetime_s}},
+      .request_file_count = 1,
+      .restarts_finished = true}));
+  return make_error(code, "{} is not on disk; its recall is queued", call.path);
+}
+
+Status handle_get(const Call& call) {
+  constexpr int kMaxAttemptCount = 4;
+  FTA_TRY(call.principal.require(auth::Permission::read, call.path));
+  for (int attempt = 1;; ++attempt) {
+    const catalog::Entry entry = FTA_TRY(call.gateway.catalog().call(catalog::LookUpEntry{.path = call.path}));
+    Status status = send_file(call, entry);
+    if (status) return status;
+    Error& error = status.error();
+    if (call.exchange.has_begun_response()) {
+      call.gateway.metrics.truncated_reads.Increment();
+      spdlog::info("closing a read early: file_id={}: {}", entry.file_id, error.message);
+      return status;
+    }
+    // Since the lookup, the file was evicted, quarantined, deleted or replaced. Only a new lookup tells which.
+    const bool is_stale =
+        !entry.replicas.empty() && (error.code == ErrorCode::not_on_disk || error.code == ErrorCode::corrupt ||
+                                    error.code == ErrorCode::not_found);
+    if (is_stale && attempt < kMaxAttemptCount) continue;
+    if (error.code == ErrorCode::not_found) error = {ErrorCode::unavailable, "the file was replaced during the read"};
+    return call.respond_with_error(error, error.is_retryable() ? std::optional(503) : std::nullopt);
+  }
+}
+
+Status handle_head(const Call& call) {
+  const catalog::Entry entry = FTA_TRY(call.look_up_visible_entry());
+  if (entry.is_directory) return call.exchange.respond({200, {{"Content-Type", "httpd/unix-directory"}}});
+  const int status = FTA_TRY(check_preconditions(call, entry)) ? 304 : 200;
+  return call.exchange.begin_response(status, make_entity_headers(entry), entry.size);
+}
+
+}  // namespace fta::gateway

@@ -1,0 +1,167 @@
+#include "gateway/put_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/checksum.h"
+#include "common/fault_point.h"
+#include "common/path.h"
+#include "gateway/header_fields.h"
+#include "tape/format.h"
+
+namespace fta::gateway {
+namespace {
+
+constexpr int64_t kTransferBytes = 256 << 10;
+
+// One attempt to store a file. `commit_` collects the commit's arguments as they become known.
+class FileStorer {
+ public:
+  FileStorer(const Call& call, const StoreRequest& request, catalog::RequestIdentity identity)
+      : gateway_(call.gateway), request_(request) {
+    const std::string_view metadata = call.get_header("ArchiveMetadata");
+    commit_ = {
+        .identity = std::move(identity),
+        .path = call.path,
+        .may_replace = !request.is_exclusive && call.principal.allows(auth::Permission::modify, call.path),
+        .adler32 = kInitialAdler32,
+        .collocation_hint = parse_collocation_hint(metadata.empty() ? call.get_header("TransferMetadata") : metadata)};
+  }
+
+  Result<catalog::UploadOutcome> store() {
+    if (request_.size == 0) return commit_empty_file();
+    FTA_TRY(check_size(request_.size.value_or(0)));
+    auto upload = gateway_.buffer.open_upload(request_.size);
+    if (!upload) {
+      // A repeat gets its first outcome, and a conflict its own error, whatever the state of the buffer.
+      const catalog::UploadOutcome outcome = FTA_TRY(gateway_.catalog().call(make_begin_operation()));
+      if (outcome.is_stored) return outcome;
+      return tl::unexpected(upload.error());
+    }
+    const FileId file_id = (*upload)->file_id();
+    auto outcome = store_replicas(std::move(*upload));
+    if (may_be_registered_ && !(outcome && outcome->file_id == file_id)) {
+      // Safe after a commit of unknown outcome too: the catalog ignores the abort of a committed upload.
+      gateway_.cleanups.add_task([&catalog = gateway_.catalog(), file_id]() -> Status {
+        FTA_FAULT_POINT("write.before_abort");
+        FTA_TRY(catalog.call(catalog::AbortUpload{file_id}));
+        FTA_FAULT_POINT("write.after_abort");
+        return {};
+      });
+    }
+    return outcome;
+  }
+
+ private:
+  catalog::BeginUpload make_begin_operation() const {
+    return {commit_.identity, gateway_.context.membership.incarnation(), commit_.path, commit_.may_replace};
+  }
+
+  Status check_size(int64_t size) const {
+    // The path is part of the framing, and a rename can lengthen it before the file is archived or repacked.
+    const int64_t max_size = tape::get_max_file_size(gateway_.settings().tape_capacity_bytes, kMaxPathBytes);
+    if (size <= max_size) return {};
+    return make_error(ErrorCode::too_large, "the file is larger than {} bytes, the most that one tape holds", max_size);
+  }
+
+  Result<catalog::UploadOutcome> store_replicas(std::unique_ptr<buffer::Upload> upload) {
+    catalog::BeginUpload begin = make_begin_operation();
+    begin.file_id = upload->file_id();
+    begin.replicas = upload->replicas();
+    FTA_FAULT_POINT("write.before_begin");
+    auto previous = gateway_.catalog().call(begin);
+    may_be_registered_ = previous ? !previous->is_stored : previous.error().is_retryable();
+    if (!previous || previous->is_stored) return previous;
+    FTA_FAULT_POINT("write.after_begin");
+    if (FTA_TRY(copy_source(*upload)) == 0) return commit_empty_file();
+    const buffer::FileRecord file = FTA_TRY(upload->finish());
+    commit_.file_id = file.file_id;
+    commit_.size = file.size;
+    commit_.adler32 = file.adler32;
+    return commit_file();
+  }
+
+  // Returns the number of bytes copied.
+  Result<int64_t> copy_source(buffer::Upload& upload) const {
+    const size_t buffer_size = std::min(request_.size.value_or(kTransferBytes), kTransferBytes);
+    const auto buffer = std::make_unique_for_overwrite<char[]>(buffer_size);
+    for (int64_t size = 0;;) {
+      const size_t length = FTA_TRY(request_.source({buffer.get(), buffer_size}));
+      if (length == 0) return size;
+      size += length;
+      FTA_TRY(check_size(size));
+      FTA_TRY(upload.write({buffer.get(), length}));
+    }
+  }
+
+  Result<catalog::UploadOutcome> commit_empty_file() {
+    commit_.file_id = gateway_.context.membership.ids().generate<FileId>();
+    return commit_file();
+  }
+
+  Result<catalog::UploadOutcome> commit_file() const {
+    if (request_.adler32 && *request_.adler32 != commit_.adler32) {
+      return make_error(ErrorCode::digest_mismatch, "Digest is {}, but the {} bytes received have {}",
+                        format_digest(*request_.adler32), commit_.size, format_digest(commit_.adler32));
+    }
+    FTA_FAULT_POINT("write.before_commit");
+    const catalog::UploadOutcome outcome = FTA_TRY(gateway_.catalog().call(commit_));
+    FTA_FAULT_POINT("write.after_commit");
+    if (outcome.file_id == commit_.file_id) {
+      gateway_.metrics.stored_files.Increment();
+      gateway_.metrics.stored_bytes.Increment(outcome.size);
+      spdlog::debug("stored file_id={} size={}", outcome.file_id, outcome.size);
+    }
+    return outcome;
+  }
+
+  Gateway& gateway_;
+  const StoreRequest& request_;
+  catalog::CommitUpload commit_;
+  bool may_be_registered_ = false;
+};
+
+Result<catalog::UploadOutcome> receive_file(const Call& call) {
+  FTA_TRY(call.principal.require(auth::Permission::create, call.path));
+  if (!call.get_header("Content-Range").empty()) {
+    return make_error(ErrorCode::invalid_argument, "PUT does not support Content-Range: a file is written whole");
+  }
+  const std::string_view if_none_match = call.get_header("If-None-Match");
+  if (!if_none_match.empty() && if_none_match != "*") {
+    return make_error(ErrorCode::invalid_argument, "If-None-Match on PUT must be *");
+  }
+  const auto read_body = [&](std::span<char> buffer) -> Result<size_t> {
+    auto length = call.exchange.read(buffer);
+    if (length || length.error().code != ErrorCode::unavailable) return length;
+    return make_error(ErrorCode::invalid_argument, "the request body is incomplete: {}", length.error().message);
+  };
+  return store_file(call, {.size = call.exchange.request().content_length,
+                           .adler32 = FTA_TRY(parse_digest(call.get_header("Digest"))),
+                           .is_exclusive = !if_none_match.empty(),
+                           .source = read_body});
+}
+
+}  // namespace
+
+Result<catalog::UploadOutcome> store_file(const Call& call, const StoreRequest& request) {
+  auto outcome = FileStorer(call, request, FTA_TRY(call.get_identity())).store();
+  if (outcome) return outcome;
+  if (outcome.error().code == ErrorCode::buffer_full) call.gateway.metrics.refused_uploads.Increment();
+  if (outcome.error().code == ErrorCode::already_exists) return make_overwrite_error(call.path, request.is_exclusive);
+  return outcome;
+}
+
+int get_upload_status(const Error& error) {
+  if (error.code == ErrorCode::buffer_full || error.code == ErrorCode::too_few_nodes) return 507;
+  if (error.code == ErrorCode::is_a_directory) return 405;
+  const int status = http::get_http_status(error.code);
+  return error.is_retryable() || status >= 500 ? 504 : status;
+}
+
+Status handle_put(const Call& call) {
+  const auto outcome = receive_file(call);
+  if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));
+  return call.exchange.respond(
+      {201, {{"ETag", format_etag(outcome->file_id)}, {"Digest", format_digest(outcome->adler32)}}});
+}
+
+}  // namespace fta::gateway

@@ -1,0 +1,24 @@
+// The write flow: PUT, and the storing half of a third-party pull.
+#pragma once
+
+#include "gateway/call.h"
+
+namespace fta::gateway {
+
+struct StoreRequest {
+  std::optional<int64_t> size;      // Empty if unknown.
+  std::optional<uint32_t> adler32;  // If set, nothing is stored unless the bytes match.
+  bool is_exclusive = false;        // An existing file is precondition_failed.
+  // Fills its argument, or less at the end of the file. It is first called after the upload has been admitted.
+  std::function<Result<size_t>(std::span<char>)> source;
+};
+
+// Durably stores a file at call.path. Precondition: the caller has the permission `create` there.
+Result<catalog::UploadOutcome> store_file(const Call& call, const StoreRequest& request);
+
+// Returns the status that reports `error` to an uploader. It is never 429, 500, 502 or 503: gfal-copy exits 0 on those.
+int get_upload_status(const Error& error);
+
+Status handle_put(const Call& call);
+
+}  // namespace fta::gateway
