@@ -1,7 +1,11 @@
--- The catalog's part of the audit. Each check is one statement, so it sees one snapshot and needs no locks.
+-- The catalog's part of the audit. It is one statement, so it sees one snapshot and needs no locks.
 
 CREATE VIEW invariant_violations (kind, subject, detail) AS
 WITH purged_files AS (SELECT unnest(file_ids) file_id FROM purge_queue),
+endangered_files AS MATERIALIZED (
+  SELECT file_id, files file FROM files
+  WHERE file_id IN (SELECT file_id FROM files WHERE NOT is_archived UNION ALL
+                    SELECT file_id FROM segments JOIN tapes USING (tape_id) WHERE is_damaged OR intact_length IS NOT NULL)),
 required_copies AS (
   SELECT file_id, is_archived, copy_number, pool_id
   FROM files JOIN storage_classes USING (class_id), unnest(pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
@@ -29,10 +33,8 @@ FROM required_copies required LEFT JOIN segments USING (file_id, copy_number) LE
 WHERE CASE WHEN tapes.pool_id IS DISTINCT FROM required.pool_id AND (is_archived OR job.file_id IS NULL)
            THEN get_path(required.file_id) IS NOT NULL END
 UNION ALL
-SELECT 'lost_file', file_id::text, get_path(file_id) || ' has no replica and no healthy tape copy' FROM files
-WHERE file_id IN (SELECT file_id FROM files WHERE NOT is_archived UNION ALL
-                  SELECT file_id FROM segments JOIN tapes USING (tape_id) WHERE is_damaged OR intact_length IS NOT NULL)
-      AND get_locality(files) = 'lost' AND get_path(file_id) IS NOT NULL
+SELECT 'lost_file', file_id::text, get_path(file_id) || ' has no replica and no healthy tape copy' FROM endangered_files
+WHERE get_locality(file) = 'lost' AND get_path(file_id) IS NOT NULL
 UNION ALL
 SELECT 'tape_totals', name, format('it records %s files, %s bytes and the end %s; its segments are %s, %s and %s', live_file_count,
                                    live_bytes, end_position, file_count, byte_count, last_end)
@@ -58,10 +60,11 @@ FROM (SELECT queue, actual, (SELECT coalesce(sum(job_count), 0) FROM queue_total
                    ('unarchived', (SELECT count(*) FROM files WHERE NOT is_archived))) counts (queue, actual)) totals
 WHERE summarized <> actual;
 
-CREATE FUNCTION check_invariants(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE
+CREATE FUNCTION check_invariants(request jsonb) RETURNS jsonb LANGUAGE plpgsql
 SET enable_seqscan = on SET enable_hashjoin = on SET enable_mergejoin = on SET enable_nestloop = off AS $$
 DECLARE violations jsonb;
 BEGIN
   EXECUTE 'SELECT jsonb_agg(violation) FROM (SELECT * FROM invariant_violations LIMIT 1000) violation' INTO violations;
+  DISCARD PLANS;  -- Those that the called functions cached under these settings.
   RETURN jsonb_build_object('violations', violations, 'checked_count', (SELECT count(*) FROM files));
 END $$;
