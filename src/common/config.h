@@ -87,7 +87,9 @@ struct TapeSettings {
   double unmount_s = 1;
   double full_locate_s = 2;
   double flush_s = 0.1;
-  FTA_FIELDS(TapeSettings, tape_capacity_bytes, drive_rate_bytes_per_s, mount_s, unmount_s, full_locate_s, flush_s)
+  double library_scan_interval_s = 600;  // How often a tape server looks for missing and short tapes.
+  FTA_FIELDS(TapeSettings, tape_capacity_bytes, drive_rate_bytes_per_s, mount_s, unmount_s, full_locate_s, flush_s,
+             library_scan_interval_s)
 };
 
 struct SchedulerSettings {

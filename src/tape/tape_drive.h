@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -19,15 +20,20 @@ struct CartridgeMemory {
 };
 
 // Positions are bytes from the beginning of the tape. Every command blocks for as long as it physically takes, and all
-// but load need a loaded cartridge. One thread issues the commands; write_memory can also be called from another.
+// but load need a loaded cartridge. One thread issues the commands; between load and unload, other threads can call
+// write_memory and is_cartridge_requested.
 // Errors: io_error for a failure of the drive or the medium, cancelled when the process stops.
 class TapeDrive {
  public:
   virtual ~TapeDrive() = default;
 
-  // Takes the cartridge's exclusive lock, which lasts until unload, and leaves the head at position 0. Fails at once
-  // with `unavailable` if another drive holds the cartridge.
-  virtual Status load(const std::string& tape_name, int64_t capacity_bytes) = 0;
+  // Takes the cartridge's exclusive lock, which lasts until unload, and leaves the head at position 0. Requests the
+  // cartridge from a drive that holds it, and fails with `timeout` or `cancelled` if that drive does not release it.
+  virtual Status load(const std::string& tape_name, int64_t capacity_bytes, double timeout_s,
+                      const std::stop_token& stop) = 0;
+
+  // True while another drive waits for the loaded cartridge.
+  virtual bool is_cartridge_requested() const = 0;
 
   // Rewinds and releases the cartridge, also after a failure.
   virtual Status unload() = 0;

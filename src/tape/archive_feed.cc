@@ -1,0 +1,155 @@
+#include "tape/archive_feed.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "common/fault_point.h"
+
+namespace fta::tape {
+namespace {
+
+constexpr int kFetchThreadCount = 4;  // Hides the round trip per file when files are small.
+constexpr int kMaxClaimFileCount = 500;
+constexpr double kFirstRetryDelayS = 0.25;
+constexpr double kMaxRetryDelayS = 30;
+
+}  // namespace
+
+ArchiveFeed::ArchiveFeed(const Mount& mount, int64_t free_bytes) : mount_(mount), free_bytes_(free_bytes) {
+  for (int index = 0; index < kFetchThreadCount; ++index) {
+    threads_.emplace_back([this](const std::stop_token& stop) { fetch_files(stop); });
+  }
+  threads_.emplace_back([this](const std::stop_token& stop) {
+    if (const Status status = claim_jobs(stop); !status) set_error(status.error());
+  });
+}
+
+Result<ArchiveFeed::State> ArchiveFeed::wait_for_file(double timeout_s) {
+  std::unique_lock lock(mutex_);
+  if (files_.empty() && !is_tape_full_ && !error_) claim_finished_.wait_for(lock, Seconds(timeout_s));
+  if (error_) return tl::unexpected(*error_);
+  return State{files_.empty() ? nullptr : files_.front(), is_queue_empty_, is_tape_full_};
+}
+
+void ArchiveFeed::consume_bytes(int64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  consumed_offset_ += byte_count;
+  fetch_possible_.notify_all();
+  if (needs_claim()) claim_needed_.notify_one();
+}
+
+void ArchiveFeed::finish_file(bool is_written) {
+  int64_t skipped_bytes = 0;
+  {
+    const std::scoped_lock lock(mutex_);
+    const ClaimedFile& file = *files_.front();
+    skipped_bytes = file.stream_offset + file.header.get_length() - consumed_offset_;
+    if (!is_written) {
+      free_bytes_ += file.header.get_length();
+      is_tape_full_ = false;
+    }
+    files_.pop_front();
+  }
+  consume_bytes(skipped_bytes);
+}
+
+bool ArchiveFeed::needs_claim() const {
+  return !is_tape_full_ && claimed_offset_ - consumed_offset_ < mount_.limits.lead_bytes &&
+         std::ssize(files_) < kMaxClaimFileCount / 2;
+}
+
+Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (claim_needed_.wait(lock, stop, [&] { return needs_claim(); }) && !stop.stop_requested() &&
+         !mount_.stop.stop_requested()) {
+    const catalog::ClaimArchiveJobs request{
+        .mount_id = mount_.order.mount_id,
+        .claim_id = mount_.context.membership.ids().generate<ClaimId>(),
+        .preferred_dataset_id = dataset_id_,
+        .max_bypass_s = mount_.limits.max_bypass_s,
+        .max_file_count = kMaxClaimFileCount,
+        .min_bytes = mount_.limits.claim_min_bytes,
+        .max_bytes = mount_.limits.claim_max_bytes,
+        .tape_free_bytes = free_bytes_,
+        .framing_bytes = get_segment_length(0, 0) + kRecordFramingBytes,
+        .framing_ratio = static_cast<double>(kRecordFramingBytes) / kDataBlockBytes};
+    lock.unlock();
+    catalog::ArchiveClaim claim = FTA_TRY(mount_.call(request));
+    if (!claim.jobs.empty()) FTA_FAULT_POINT("archive.after_claim");
+    lock.lock();
+    is_queue_empty_ = claim.jobs.empty();
+    is_tape_full_ = claim.is_tape_full && free_bytes_ == request.tape_free_bytes;
+    for (catalog::ArchiveJob& job : claim.jobs) {
+      auto file = std::make_shared<ClaimedFile>();
+      file->header = {job.file_id, job.size, job.adler32, job.copy_number, job.path};
+      file->stream_offset = claimed_offset_;
+      claimed_offset_ += file->header.get_length();
+      free_bytes_ -= file->header.get_length();
+      dataset_id_ = job.dataset_id;
+      file->job = std::move(job);
+      files_.push_back(file);
+      unfetched_files_.push_back(std::move(file));
+    }
+    claim_finished_.notify_one();
+    if (is_queue_empty_) {
+      claim_needed_.wait_for(lock, stop, Seconds(mount_.limits.poll_interval_s), [] { return false; });
+    } else {
+      fetch_possible_.notify_all();
+    }
+  }
+  return {};
+}
+
+void ArchiveFeed::fetch_files(const std::stop_token& stop) {
+  const auto can_fetch = [&] {
+    return !unfetched_files_.empty() &&
+           unfetched_files_.front()->stream_offset < consumed_offset_ + mount_.limits.buffer_bytes;
+  };
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (!fetch_possible_.wait(lock, stop, can_fetch) || stop.stop_requested()) return;
+    const std::shared_ptr<ClaimedFile> file = std::move(unfetched_files_.front());
+    unfetched_files_.pop_front();
+    lock.unlock();
+    const Status status = fetch_file(*file, stop);
+    if (status || stop.stop_requested()) continue;
+    const catalog::ArchiveJob& job = file->job;
+    // not_on_disk is also the normal result for a file that was deleted after the claim.
+    spdlog::log(status.error().code == ErrorCode::not_on_disk ? spdlog::level::info : spdlog::level::warn,
+                "deferring archive job: mount_id={} file_id={}: {}", mount_.order.mount_id, job.file_id,
+                status.error().message);
+    file->records.abort(status.error());
+    const double delay_s = std::min(kMaxRetryDelayS, std::ldexp(kFirstRetryDelayS, job.attempt_count));
+    const auto deferred =
+        mount_.call(catalog::DeferArchiveJob{mount_.order.mount_id, job.file_id, job.copy_number, delay_s});
+    if (!deferred) return set_error(deferred.error());
+  }
+}
+
+Status ArchiveFeed::fetch_file(ClaimedFile& file, const std::stop_token& stop) {
+  const catalog::ArchiveJob& job = file.job;
+  const auto reader =
+      FTA_TRY(mount_.replicas.open_reader({job.file_id, job.size, job.adler32}, job.replicas, 0, job.size));
+  const ByteSource payload = make_part_source([&] { return reader->read(); });
+  int64_t offset = file.stream_offset;
+  for (SegmentEncoder encoder(file.header); !encoder.is_finished();) {
+    {
+      std::unique_lock lock(mutex_);
+      fetch_possible_.wait(lock, stop, [&] { return offset < consumed_offset_ + mount_.limits.buffer_bytes; });
+    }
+    if (stop.stop_requested()) return make_error(ErrorCode::cancelled, "the mount has ended");
+    std::string records = FTA_TRY(encoder.encode_next(payload));
+    offset += std::ssize(records);
+    file.records.push(std::move(records));
+  }
+  return {};
+}
+
+void ArchiveFeed::set_error(const Error& error) {
+  const std::scoped_lock lock(mutex_);
+  error_ = error;
+  claim_finished_.notify_one();
+}
+
+}  // namespace fta::tape

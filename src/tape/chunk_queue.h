@@ -1,0 +1,82 @@
+// The bytes of one segment on their way between a drive's thread and a network thread.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "common/clock.h"
+#include "tape/format.h"
+
+namespace fta::tape {
+
+// Thread-safe. The producer bounds the size, because one limit covers all the queues of a drive.
+class ChunkQueue {
+ public:
+  // Returns false, dropping `chunk`, after abort.
+  bool push(std::string chunk) {
+    const std::scoped_lock lock(mutex_);
+    if (error_) return false;
+    byte_count_ += std::ssize(chunk);
+    chunks_.push_back(std::move(chunk));
+    changed_.notify_all();
+    return true;
+  }
+
+  // Drops the content, and makes pop fail with the first error given.
+  void abort(const Error& error) {
+    const std::scoped_lock lock(mutex_);
+    if (!error_) error_ = error;
+    chunks_.clear();
+    byte_count_ = 0;
+    changed_.notify_all();
+  }
+
+  // Returns true as soon as pop would not block.
+  bool wait_until_ready(double timeout_s) {
+    std::unique_lock lock(mutex_);
+    return changed_.wait_for(lock, Seconds(timeout_s), [&] { return is_ready(); });
+  }
+
+  Result<std::string> pop() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return is_ready(); });
+    if (error_) return tl::unexpected(*error_);
+    std::string chunk = std::move(chunks_.front());
+    chunks_.pop_front();
+    byte_count_ -= std::ssize(chunk);
+    return chunk;
+  }
+
+  int64_t get_byte_count() const {
+    const std::scoped_lock lock(mutex_);
+    return byte_count_;
+  }
+
+ private:
+  bool is_ready() const { return error_ || !chunks_.empty(); }
+
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<std::string> chunks_;
+  int64_t byte_count_ = 0;
+  std::optional<Error> error_;
+};
+
+// Adapts a stream of parts, each valid until the next call and empty at the end, to exact reads.
+inline ByteSource make_part_source(std::function<Result<std::string_view>()> read_part) {
+  return [read_part = std::move(read_part), part = std::string_view()](std::span<char> buffer) mutable -> Status {
+    while (!buffer.empty()) {
+      if (part.empty()) part = FTA_TRY(read_part());
+      if (part.empty()) return make_error(ErrorCode::corrupt, "the data ends {} bytes early", buffer.size());
+      const size_t byte_count = part.copy(buffer.data(), buffer.size());
+      part.remove_prefix(byte_count);
+      buffer = buffer.subspan(byte_count);
+    }
+    return {};
+  };
+}
+
+}  // namespace fta::tape

@@ -1,0 +1,47 @@
+#include "tape/delivery.h"
+
+#include "common/fault_point.h"
+#include "tape/segment_check.h"
+
+namespace fta::tape {
+namespace {
+
+// The bytes have passed every check when the buffer sees them, so not even its digest_mismatch is the tape's fault.
+Error make_buffer_error(const Error& error) { return {ErrorCode::unavailable, "buffer: " + error.message}; }
+
+}  // namespace
+
+Delivery::Delivery(buffer::ReplicaClient& replicas, const catalog::RecallJob& job) : job_(job) {
+  result_ = std::async(std::launch::async, [this, &replicas] {
+    Status status = deliver(replicas);
+    if (!status) records_.abort(status.error());
+    return status;
+  });
+}
+
+Delivery::~Delivery() {
+  records_.abort({ErrorCode::cancelled, "the recall was abandoned"});
+  result_.wait();
+}
+
+bool Delivery::wait_until_finished(double timeout_s) const {
+  return result_.wait_for(Seconds(timeout_s)) == std::future_status::ready;
+}
+
+Status Delivery::deliver(buffer::ReplicaClient& replicas) {
+  const catalog::Segment& segment = job_.segment;
+  auto opened = replicas.open_writer({segment.file_id, segment.size, segment.adler32}, job_.space_class);
+  reservation_promise_.set_value(opened ? Status{} : tl::unexpected(opened.error()));
+  const auto writer = FTA_TRY(std::move(opened).map_error(make_buffer_error));
+  std::string chunk;
+  const ByteSource source = make_part_source([&]() -> Result<std::string_view> {
+    chunk = FTA_TRY(records_.pop());
+    return chunk;
+  });
+  FTA_TRY(read_segment(source, segment,
+                       [&](std::string_view block) { return writer->write(block).map_error(make_buffer_error); }));
+  FTA_FAULT_POINT("recall.after_read");
+  return writer->finish().map_error(make_buffer_error);
+}
+
+}  // namespace fta::tape

@@ -1,0 +1,173 @@
+#include "tape/drive_worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/fault_point.h"
+#include "tape/sessions.h"
+#include "tape/tape_check.h"
+
+namespace fta::tape {
+namespace {
+
+using catalog::MountKind;
+
+constexpr double kIdlePollIntervalS = 0.1;
+constexpr double kEndMountTimeoutS = 5;
+constexpr double kRetryDelayS = 1;
+constexpr double kOperatorRetryDelayS = 600;  // For a cartridge that stays unusable until an operator acts.
+
+// True if the tape's previous mount failed too, and in another drive if the library has one.
+bool is_failure_confirmed(const Mount& mount) {
+  int drive_count = 0;
+  for (const NodeConfig& node : mount.context.config.nodes) {
+    if (node.role == Role::tape && node.library == mount.context.node.library) drive_count += node.drive_count;
+  }
+  const DriveId failed_drive_id = mount.mounted.tape.failed_drive_id;
+  return failed_drive_id && (failed_drive_id != mount.order.drive_id || drive_count == 1);
+}
+
+// A read can go on after a loss, because every segment is verified against the catalog by itself.
+Status admit_tape(Mount& mount, bool will_write) {
+  using Kind = TapeFinding::Kind;
+  const catalog::TapeInfo& tape = mount.mounted.tape;
+  const TapeFinding finding =
+      FTA_TRY(check_tape(mount.drive, mount.context.config.cluster_id, mount.mounted, will_write));
+  if (finding.kind == Kind::catalog_conflict) mount.context.membership.halt_cluster(finding.detail);
+  if (finding.kind == Kind::sound) {
+    const CartridgeMemory memory{mount.get_label(), tape.end_position};
+    return mount.drive.device().read_memory() == memory ? Status{} : mount.drive.device().write_memory(memory);
+  }
+  const bool is_reported = tape.intact_length && *tape.intact_length <= finding.intact_length;
+  if (!is_reported && tape.end_position > 0) {
+    if (finding.kind == Kind::unreadable && !is_failure_confirmed(mount)) {
+      return make_error(ErrorCode::io_error, "{}", finding.detail);
+    }
+    spdlog::error("tape {} has lost the data after position {}: mount_id={}: {}", tape.name, finding.intact_length,
+                  mount.order.mount_id, finding.detail);
+    FTA_TRY(mount.call_blocking_drive(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length}));
+  }
+  if (!will_write) return {};
+  return make_error(finding.kind == Kind::other_tape ? ErrorCode::precondition_failed : ErrorCode::corrupt,
+                    "refusing to write: {}", finding.detail);
+}
+
+Status run_mount(Mount& mount) {
+  const MountKind kind = mount.order.kind;
+  if (kind == MountKind::unload) return mount.drive.unload();
+  if (mount.stop.stop_requested()) return {};
+  FTA_FAULT_POINT("mount.before_load");
+  FTA_TRY(mount.drive.load(mount.order, mount.limits.load_timeout_s, mount.stop));
+  FTA_FAULT_POINT("mount.after_load");
+  mount.mounted =
+      FTA_TRY(mount.call_blocking_drive(catalog::BeginMount{mount.order.mount_id}));  // After the lock (R6).
+  FTA_FAULT_POINT("mount.after_begin");
+  if (kind == MountKind::verify) mount.drive.checked_state() = {};
+  const bool will_write = kind == MountKind::write || kind == MountKind::erase;
+  FTA_TRY(admit_tape(mount, will_write));
+  if (will_write) return run_write_session(mount);
+  return kind == MountKind::read ? run_read_session(mount) : run_verify_session(mount);
+}
+
+}  // namespace
+
+DriveWorker::DriveWorker(node::NodeContext& context, buffer::ReplicaClient& replicas, const SessionLimits& limits,
+                         std::unique_ptr<Drive> drive)
+    : context_(context),
+      replicas_(replicas),
+      limits_(limits),
+      drive_(std::move(drive)),
+      thread_([this](const std::stop_token& shutdown) { run(shutdown); }) {}
+
+DriveWorker::~DriveWorker() {
+  thread_.request_stop();
+  apply_order(nullptr);
+}
+
+void DriveWorker::apply_order(const catalog::MountOrder* order) {
+  const std::scoped_lock lock(mutex_);
+  const MountId mount_id = assignment_.order.mount_id;
+  if (order != nullptr && order->mount_id < mount_id) return;
+  if (order == nullptr || order->mount_id != mount_id) {
+    assignment_.revocation.request_stop();
+    assignment_.stop.request_stop();
+    is_assignment_pending_ = order != nullptr;
+    if (order == nullptr) return;
+    assignment_ = {*order};
+    order_received_.notify_one();
+  }
+  if (order->should_stop) assignment_.stop.request_stop();
+}
+
+void DriveWorker::run(const std::stop_token& shutdown) {
+  while (!shutdown.stop_requested()) {
+    drive_->set_activity(catalog::DriveActivity::idle);
+    if (const std::optional<Assignment> assignment = wait_for_assignment(shutdown)) {
+      execute(*assignment, shutdown);
+    } else if (drive_->device().is_cartridge_requested()) {
+      unload();
+    }
+    drive_->set_faulty(get_monotonic_s() < suspended_until_s_);
+  }
+}
+
+std::optional<DriveWorker::Assignment> DriveWorker::wait_for_assignment(const std::stop_token& shutdown) {
+  std::unique_lock lock(mutex_);
+  order_received_.wait_for(lock, shutdown, Seconds(kIdlePollIntervalS), [&] { return is_assignment_pending_; });
+  return std::exchange(is_assignment_pending_, false) ? std::optional(assignment_) : std::nullopt;
+}
+
+void DriveWorker::execute(const Assignment& assignment, const std::stop_token& shutdown) {
+  const catalog::MountOrder& order = assignment.order;
+  spdlog::debug("{} mount of tape {} in drive {}: mount_id={}", get_name(order.kind), order.tape_name, drive_->name(),
+                order.mount_id);
+  Mount mount{
+      context_, replicas_, limits_, *drive_, order, assignment.stop.get_token(), assignment.revocation.get_token()};
+  mount.outcome.mount_id = order.mount_id;
+  const Status status = run_mount(mount).and_then([&] { return mount.check_not_revoked(); });
+  if (shutdown.stop_requested()) return;
+  if (!status) {
+    record_failure(mount, status.error());
+  } else if (mount.mounted.tape.tape_id) {
+    health_.record_success();
+  }
+  end_mount(mount.outcome, shutdown);
+  // After a failure of the buffer the tape can stay. Otherwise its next mount must start from a fresh load.
+  if (!status && status.error().code != ErrorCode::unavailable) unload();
+}
+
+void DriveWorker::record_failure(Mount& mount, const Error& error) {
+  if (error.code == ErrorCode::cancelled) return;
+  spdlog::warn("{} mount of tape {} in drive {} failed: mount_id={}: {}", get_name(mount.order.kind),
+               mount.order.tape_name, drive_->name(), mount.order.mount_id, error.message);
+  if (error.code == ErrorCode::fenced) return;
+  mount.outcome.error = error.message;
+  mount.outcome.retry_delay_s = error.code == ErrorCode::precondition_failed ? kOperatorRetryDelayS : kRetryDelayS;
+  // buffer_full is what a full library disk reports.
+  if (error.code != ErrorCode::io_error && error.code != ErrorCode::buffer_full) return;
+  if (const double suspension_s = health_.record_failure(mount.order.tape_id); suspension_s > 0) {
+    spdlog::error("drive {} is out of service for {} s after repeated errors", drive_->name(), suspension_s);
+    suspended_until_s_ = get_monotonic_s() + suspension_s;
+    drive_->set_faulty(true);
+  }
+}
+
+// The scheduler gives the drive no other mount until this succeeds.
+void DriveWorker::end_mount(catalog::EndMount outcome, const std::stop_token& shutdown) {
+  do {
+    drive_->set_activity(catalog::DriveActivity::idle);
+    outcome.status = drive_->get_status();
+    const auto ended = context_.catalog().call(outcome, kEndMountTimeoutS);
+    if (ended) return;
+    spdlog::warn("cannot end the mount yet: mount_id={}: {}", outcome.mount_id, ended.error().message);
+    if (drive_->device().is_cartridge_requested()) unload();
+  } while (sleep_for(kIdlePollIntervalS, shutdown));
+}
+
+void DriveWorker::unload() {
+  // The drive releases the cartridge in any case, and its next load accounts for an incomplete unload.
+  if (const Status status = drive_->unload(); !status) {
+    spdlog::warn("drive {} did not unload cleanly: {}", drive_->name(), status.error().message);
+  }
+}
+
+}  // namespace fta::tape

@@ -1,0 +1,158 @@
+#include "tape/library_audit.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "tape/cartridge_files.h"
+#include "tape/cartridge_reader.h"
+#include "tape/segment_check.h"
+#include "tape/tape_check.h"
+
+namespace fta::tape {
+namespace {
+
+using catalog::TapeInfo;
+
+constexpr size_t kMaxViolationCount = 10'000;
+
+Status visit_tapes(catalog::Catalog& catalog, const LibraryConfig& library,
+                   const std::function<Status(const TapeInfo&)>& visit) {
+  catalog::ListTapes request{.library = library.name};
+  while (true) {
+    const std::vector<TapeInfo> tapes = FTA_TRY(catalog.call(request));
+    for (const TapeInfo& tape : tapes) FTA_TRY(visit(tape));
+    if (std::ssize(tapes) < request.limit) return {};
+    request.after_tape_id = tapes.back().tape_id;
+  }
+}
+
+Result<TapeInfo> refresh_tape(catalog::Catalog& catalog, const TapeInfo& tape) {
+  const std::vector<TapeInfo> tapes = FTA_TRY(catalog.call(catalog::ListTapes{.tape_id = tape.tape_id}));
+  if (tapes.empty()) return make_error(ErrorCode::not_found, "tape {} has left the catalog", tape.name);
+  return tapes.front();
+}
+
+// Returns `absent` if there is no such file.
+template <class T, class Reader>
+Result<T> read_optional_file(const std::filesystem::path& path, T absent, Reader read) {
+  const Result<File> file = File::open(path, O_RDONLY);
+  if (file) return read(*file);
+  return file.error().code == ErrorCode::not_found ? Result<T>(absent) : tl::unexpected(file.error());
+}
+
+// Finds what needs no reading of the tape, except a loss that the catalog knows. `tape` was listed before the files
+// are read, so a suspect is compared with a listing made afterwards: a writer or a relabel may have come in between.
+Result<TapeFinding> inspect_cartridge(node::NodeContext& context, const LibraryConfig& library, const TapeInfo& tape) {
+  const std::optional<CartridgeMemory> memory =
+      FTA_TRY(read_optional_file(get_memory_path(library.directory, tape.name), CartridgeState{}, read_cartridge_state))
+          .memory;
+  const int64_t size = FTA_TRY(
+      read_optional_file(get_tape_path(library.directory, tape.name), int64_t{0}, std::mem_fn(&File::get_size)));
+  const auto find_conflict = [&](const TapeInfo& record) {
+    return memory ? find_catalog_conflict(*memory, context.config.cluster_id, record) : std::nullopt;
+  };
+  // A mount writes the memory before it writes the tape, so a memory of an older generation means an old disk.
+  const bool is_old_generation = memory && memory->label.generation < tape.generation && tape.end_position > 0;
+  const bool is_lost = size < tape.end_position || is_old_generation;
+  if (!is_lost && !find_conflict(tape)) return TapeFinding{};
+
+  const TapeInfo current = FTA_TRY(refresh_tape(context.catalog(), tape));
+  if (auto conflict = find_conflict(current)) return TapeFinding{TapeFinding::Kind::catalog_conflict, *conflict};
+  const int64_t intact_length = get_intact_length(size, memory, tape);
+  if (!is_lost || current.generation != tape.generation || current.intact_length.value_or(INT64_MAX) <= intact_length) {
+    return TapeFinding{};
+  }
+  return TapeFinding{TapeFinding::Kind::loss,
+                     fmt::format("{} of {} recorded bytes are present", intact_length, tape.end_position),
+                     intact_length};
+}
+
+class LibraryAudit {
+ public:
+  LibraryAudit(node::NodeContext& context, const LibraryConfig& library) : context_(context), library_(library) {}
+
+  Status audit_tape(const TapeInfo& tape, bool is_deep) {
+    ++report.checked_count;
+    const TapeFinding finding = FTA_TRY(inspect_cartridge(context_, library_, tape));
+    if (finding.kind != TapeFinding::Kind::sound) {
+      add_violation(finding.kind == TapeFinding::Kind::loss ? "short_tape" : "catalog_conflict", tape, finding.detail);
+      return {};
+    }
+    return is_deep && tape.live_file_count > 0 && tape.intact_length != 0 ? audit_content(tape) : Status{};
+  }
+
+  node::AuditReport report;
+
+ private:
+  Status audit_content(const TapeInfo& tape) {
+    const Result<CartridgeReader> reader = CartridgeReader::open(get_tape_path(library_.directory, tape.name));
+    if (!reader || reader->label() != Label{context_.config.cluster_id, tape.tape_id, tape.generation}) {
+      const TapeInfo current = FTA_TRY(refresh_tape(context_.catalog(), tape));
+      if (current.generation == tape.generation && current.intact_length != 0) {
+        add_violation("wrong_label", tape, reader ? "the label differs from the catalog" : reader.error().message);
+      }
+      return {};
+    }
+    catalog::ListSegments request{.tape_id = tape.tape_id};
+    while (true) {
+      const std::vector<catalog::Segment> segments = FTA_TRY(context_.catalog().call(request));
+      for (const catalog::Segment& segment : segments) FTA_TRY(audit_segment(*reader, tape, segment));
+      if (std::ssize(segments) < request.limit) return {};
+      request.start_position = segments.back().position + 1;
+    }
+  }
+
+  Status audit_segment(const CartridgeReader& reader, const TapeInfo& tape, const catalog::Segment& segment) {
+    if (segment.is_damaged) return {};
+    ++report.checked_count;
+    const Status status = reader.extract_file(segment.position, discard_bytes).and_then([&](const FileHeader& header) {
+      return check_header(header, segment);
+    });
+    if (status) return {};
+    const auto current = FTA_TRY(context_.catalog().call(catalog::ListSegments{tape.tape_id, segment.position, 1}));
+    const bool is_live = !current.empty() && current[0].position == segment.position && !current[0].is_damaged;
+    if (is_live && FTA_TRY(refresh_tape(context_.catalog(), tape)).generation == tape.generation) {
+      add_violation(
+          "corrupt_segment", tape,
+          fmt::format("file {} at position {}: {}", segment.file_id, segment.position, status.error().message));
+    }
+    return {};
+  }
+
+  void add_violation(const char* kind, const TapeInfo& tape, const std::string& detail) {
+    if (report.violations.size() < kMaxViolationCount) report.violations.push_back({kind, tape.name, detail});
+  }
+
+  node::NodeContext& context_;
+  const LibraryConfig& library_;
+};
+
+}  // namespace
+
+Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
+  return visit_tapes(context.catalog(), library, [&](const TapeInfo& tape) -> Status {
+    const TapeFinding finding = FTA_TRY(inspect_cartridge(context, library, tape));
+    if (finding.kind == TapeFinding::Kind::catalog_conflict) context.membership.halt_cluster(finding.detail);
+    if (finding.kind == TapeFinding::Kind::sound) return {};
+    spdlog::error("tape {} has lost data: {}", tape.name, finding.detail);
+    FTA_TRY(context.catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length}));
+    return {};
+  });
+}
+
+Result<node::AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep) {
+  int64_t server_count = 0;
+  int64_t server_index = 0;
+  for (const NodeConfig& node : context.config.nodes) {
+    if (node.name == context.node.name) server_index = server_count;
+    if (node.role == Role::tape && node.library == library.name) ++server_count;
+  }
+  FTA_CHECK(server_count > 0);
+  LibraryAudit audit(context, library);
+  FTA_TRY(visit_tapes(context.catalog(), library, [&](const TapeInfo& tape) {
+    return tape.tape_id.value % server_count == server_index ? audit.audit_tape(tape, is_deep) : Status{};
+  }));
+  return std::move(audit.report);
+}
+
+}  // namespace fta::tape

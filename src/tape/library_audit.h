@@ -1,0 +1,15 @@
+// Compares a library's directory with the catalog, without drives, while mounts go on.
+#pragma once
+
+#include "node/audit_report.h"
+#include "node/context.h"
+
+namespace fta::tape {
+
+// Reports missing and short tapes to the catalog (R8), and halts the cluster if a cartridge is ahead of it (R7).
+Status scan_library(node::NodeContext& context, const LibraryConfig& library);
+
+// Changes nothing. The servers of a library divide its tapes among them.
+Result<node::AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep);
+
+}  // namespace fta::tape

@@ -1,0 +1,214 @@
+#include <spdlog/spdlog.h>
+
+#include <list>
+#include <unordered_set>
+
+#include "common/fault_point.h"
+#include "tape/delivery.h"
+#include "tape/segment_check.h"
+#include "tape/sessions.h"
+
+namespace fta::tape {
+namespace {
+
+using catalog::DriveActivity;
+using catalog::RecallJob;
+
+constexpr int kJobPageSize = 500;
+constexpr double kJobRefreshIntervalS = 1;
+constexpr size_t kMaxDeliveryCount = 16;
+constexpr size_t kMaxFailedFileCount = 1000;
+constexpr double kBackpressurePollIntervalS = 0.001;
+
+// Sweeps the tape forward, and returns to the first queued job when none is left ahead of the head. A job moves from
+// queued_ to reserved_ when the head is near it, and from there to publishing_ when the drive has read it.
+class ReadSession {
+ public:
+  explicit ReadSession(Mount& mount) : mount_(mount), drive_(mount.drive) {}
+
+  Status run() {
+    const Status status = read_files();
+    reserved_.clear();
+    for (const Delivery& delivery : publishing_) wait_for_delivery(delivery);
+    FTA_TRY(status);
+    FTA_TRY(collect_deliveries());
+    return buffer_error_ && published_count_ == 0 ? tl::unexpected(*buffer_error_) : Status{};
+  }
+
+ private:
+  Status read_files() {
+    while (!mount_.stop.stop_requested() && failed_file_ids_.size() < kMaxFailedFileCount) {
+      FTA_TRY(collect_deliveries());
+      const bool is_dry = queued_.empty() && reserved_.empty();
+      if (is_dry || get_monotonic_s() - refreshed_at_s_ > kJobRefreshIntervalS) FTA_TRY(refresh_jobs());
+      if (publishing_.size() >= kMaxDeliveryCount) {
+        wait_for_delivery(publishing_.front());
+      } else if (!queued_.empty() || !reserved_.empty()) {
+        FTA_TRY(read_next_file());
+      } else if (publishing_.empty()) {
+        break;
+      } else {
+        for (const Delivery& delivery : publishing_) wait_for_delivery(delivery);
+      }
+    }
+    return {};
+  }
+
+  void wait_for_delivery(const Delivery& delivery) {
+    drive_.set_activity(DriveActivity::wait_for_data);
+    static_cast<void>(delivery.wait_for_result());  // collect_deliveries handles the result.
+  }
+
+  Status refresh_jobs() {
+    const int64_t position =
+        reserved_.empty() ? drive_.device().get_position() : reserved_.back().job().segment.position;
+    FTA_TRY(fetch_jobs(position));
+    if (queued_.empty() && reserved_.empty()) FTA_TRY(fetch_jobs(0));
+    refreshed_at_s_ = get_monotonic_s();
+    return {};
+  }
+
+  // A delivery leaves publishing_ only between calls, so a job is either still known here or absent from the answer.
+  Status fetch_jobs(int64_t start_position) {
+    std::unordered_set<FileId> skipped_file_ids = failed_file_ids_;
+    for (const auto* deliveries : {&reserved_, &publishing_}) {
+      for (const Delivery& delivery : *deliveries) skipped_file_ids.insert(delivery.job().segment.file_id);
+    }
+    queued_.clear();
+    while (true) {
+      const auto jobs = FTA_TRY(
+          mount_.call_blocking_drive(catalog::GetRecallJobs{mount_.order.mount_id, start_position, kJobPageSize}));
+      for (const RecallJob& job : jobs) {
+        if (!skipped_file_ids.contains(job.segment.file_id) && can_land(job)) queued_.push_back(job);
+      }
+      if (!queued_.empty() || std::ssize(jobs) < kJobPageSize) return {};
+      start_position = jobs.back().segment.position + 1;
+    }
+  }
+
+  bool can_land(const RecallJob& job) const {
+    const auto refused = refused_sizes_.find(job.space_class);
+    return refused == refused_sizes_.end() || job.segment.size < refused->second;
+  }
+
+  // Reserving only shortly before the read keeps a long locate from timing out the connection to the buffer.
+  void reserve_ahead() {
+    while (!queued_.empty() && reserved_.size() + publishing_.size() < kMaxDeliveryCount && !refused_since_s_) {
+      const int64_t distance_bytes = queued_.front().segment.position - drive_.device().get_position();
+      if (distance_bytes < 0 || distance_bytes > mount_.limits.lead_bytes) return;
+      reserve_next();
+    }
+  }
+
+  void reserve_next() {
+    reserved_.emplace_back(mount_.replicas, queued_.front());
+    queued_.pop_front();
+  }
+
+  Status read_next_file() {
+    const catalog::Segment segment = (reserved_.empty() ? queued_.front() : reserved_.front().job()).segment;
+    Status status = drive_.locate(segment.position);
+    if (reserved_.empty()) reserve_next();
+    if (status) {
+      reserve_ahead();
+      drive_.set_activity(DriveActivity::wait_for_data);
+      if (const Status reservation = reserved_.front().wait_for_reservation(); !reservation) {
+        handle_refusal(reservation.error());
+        return {};
+      }
+      refused_since_s_.reset();
+      status = transfer_segment(reserved_.front());
+    }
+    if (status) {
+      publishing_.splice(publishing_.end(), reserved_, reserved_.begin());
+      return {};
+    }
+    reserved_.pop_front();
+    failed_file_ids_.insert(segment.file_id);
+    return report_read_failure(mount_, segment, status.error());
+  }
+
+  // Releases the later reservations, which may be what is in the way, and retries the file in place. After
+  // space_timeout_s, the mount gives up on files of that class and size.
+  void handle_refusal(const Error& error) {
+    const RecallJob job = reserved_.front().job();
+    for (; !reserved_.empty(); reserved_.pop_back()) queued_.push_front(reserved_.back().job());
+    if (!refused_since_s_) refused_since_s_ = get_monotonic_s();
+    if (get_monotonic_s() - *refused_since_s_ < mount_.limits.space_timeout_s) {
+      sleep_for(mount_.limits.poll_interval_s, mount_.stop);
+      return;
+    }
+    spdlog::info("no buffer space for {} bytes: mount_id={} file_id={}: {}", job.segment.size, mount_.order.mount_id,
+                 job.segment.file_id, error.message);
+    refused_sizes_[job.space_class] = job.segment.size;
+    std::erase_if(queued_, [&](const RecallJob& queued_job) { return !can_land(queued_job); });
+  }
+
+  // Returns only the drive's errors.
+  Status transfer_segment(Delivery& delivery) {
+    FTA_FAULT_POINT("recall.before_read");
+    for (int64_t remaining_bytes = delivery.job().segment.length; remaining_bytes > 0;) {
+      FTA_TRY(mount_.check_not_revoked());
+      if (get_buffered_bytes() >= mount_.limits.buffer_bytes) {
+        drive_.set_activity(DriveActivity::wait_for_data);
+        sleep_for(kBackpressurePollIntervalS);
+        continue;
+      }
+      std::string chunk(std::min(remaining_bytes, kDataBlockBytes), '\0');
+      FTA_TRY(drive_.read(chunk));
+      remaining_bytes -= std::ssize(chunk);
+      if (!delivery.records().push(std::move(chunk))) break;
+      reserve_ahead();
+    }
+    return {};
+  }
+
+  int64_t get_buffered_bytes() {
+    int64_t byte_count = reserved_.front().records().get_byte_count();
+    for (Delivery& delivery : publishing_) byte_count += delivery.records().get_byte_count();
+    return byte_count;
+  }
+
+  Status collect_deliveries() {
+    for (auto delivery = publishing_.begin(); delivery != publishing_.end();) {
+      if (!delivery->wait_until_finished(0)) {
+        ++delivery;
+        continue;
+      }
+      const catalog::Segment segment = delivery->job().segment;
+      const Status status = delivery->wait_for_result();
+      delivery = publishing_.erase(delivery);
+      if (status) {
+        ++published_count_;
+        continue;
+      }
+      failed_file_ids_.insert(segment.file_id);
+      if (status.error().code == ErrorCode::corrupt) {
+        FTA_TRY(report_read_failure(mount_, segment, status.error()));
+      } else {
+        spdlog::warn("the recall stays queued: mount_id={} file_id={}: {}", mount_.order.mount_id, segment.file_id,
+                     status.error().message);
+        buffer_error_ = status.error();
+      }
+    }
+    return {};
+  }
+
+  Mount& mount_;
+  Drive& drive_;
+  std::deque<RecallJob> queued_;
+  std::list<Delivery> reserved_;
+  std::list<Delivery> publishing_;
+  double refreshed_at_s_ = 0;
+  std::unordered_set<FileId> failed_file_ids_;  // Left to the next mount.
+  std::map<catalog::SpaceClass, int64_t> refused_sizes_;
+  std::optional<double> refused_since_s_;
+  std::optional<Error> buffer_error_;
+  int64_t published_count_ = 0;
+};
+
+}  // namespace
+
+Status run_read_session(Mount& mount) { return ReadSession(mount).run(); }
+
+}  // namespace fta::tape

@@ -1,0 +1,43 @@
+// The batch sizes and timeouts of sessions. They follow from the drive's physics, so they need no configuration.
+#pragma once
+
+#include <algorithm>
+
+#include "common/config.h"
+#include "tape/format.h"
+
+namespace fta::tape {
+
+struct SessionLimits {
+  int64_t buffer_bytes;  // Memory of one drive for data on its way to or from the tape.
+  int64_t lead_bytes;    // How far ahead of the head jobs are claimed and buffer space is reserved.
+  int64_t claim_min_bytes;
+  int64_t claim_max_bytes;
+  double max_bypass_s;  // How long staying with a dataset may delay an older job.
+  double poll_interval_s;
+  double linger_s;
+  double flush_age_s;
+  double space_timeout_s;
+  double load_timeout_s;  // Covers the rewind and unload by the drive that holds the cartridge.
+};
+
+inline SessionLimits derive_session_limits(const TapeSettings& settings, int drive_count) {
+  constexpr int64_t kProcessBufferBytes = 192 << 20;
+  constexpr int64_t kMaxDriveBufferBytes = 64 << 20;
+  constexpr double kFlushAgeFactor = 30;  // Keeps flushes near 3% of a streaming drive's time.
+  const int64_t rate = std::min(settings.drive_rate_bytes_per_s, int64_t{1} << 40);
+  const double exchange_s = settings.mount_s + settings.unmount_s;
+  return {.buffer_bytes =
+              std::max(2 * kDataBlockBytes, std::min({rate, kMaxDriveBufferBytes, kProcessBufferBytes / drive_count})),
+          .lead_bytes = rate / 2 + 1,
+          .claim_min_bytes = rate,
+          .claim_max_bytes = 3 * rate,
+          .max_bypass_s = std::max(1.0, exchange_s),
+          .poll_interval_s = std::clamp(settings.flush_s / 2, 0.02, 0.25),
+          .linger_s = std::max(0.2, 2 * settings.flush_s),
+          .flush_age_s = std::max(0.1, kFlushAgeFactor * settings.flush_s),
+          .space_timeout_s = std::max(1.0, exchange_s / 4),
+          .load_timeout_s = 3 + 2 * (settings.full_locate_s + exchange_s)};
+}
+
+}  // namespace fta::tape

@@ -1,0 +1,223 @@
+#include "tape/simulated_drive.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "common/fault_point.h"
+
+namespace fta::tape {
+namespace {
+
+constexpr double kMaxOvershootS = 0.01;  // A longer delay is a stall of the process, which the drive cannot make up.
+constexpr double kLockPollIntervalS = 0.01;
+constexpr int64_t kWritebackBytes = 8 << 20;
+constexpr int64_t kStoredPositionStepCount = 1000;  // Resolution of the head position that survives a crash.
+
+}  // namespace
+
+SimulatedDrive::SimulatedDrive(std::string name, std::filesystem::path library_directory, const TapeSettings& settings,
+                               std::stop_token shutdown, DriveClock clock)
+    : name_(std::move(name)),
+      library_directory_(std::move(library_directory)),
+      settings_(settings),
+      shutdown_(std::move(shutdown)),
+      clock_(std::move(clock)) {}
+
+Status SimulatedDrive::load(const std::string& tape_name, int64_t capacity_bytes, double timeout_s,
+                            const std::stop_token& stop) {
+  FTA_CHECK(tape_file_.descriptor() < 0 && capacity_bytes > 0);
+  capacity_bytes_ = capacity_bytes;
+  Status status = acquire_cartridge(tape_name, timeout_s, stop).and_then([&] { return complete_load(); });
+  if (!status) release_cartridge();
+  return status;
+}
+
+// The request is a shared lock on the memory file, so it ends with the process that made it.
+Status SimulatedDrive::acquire_cartridge(const std::string& tape_name, double timeout_s, const std::stop_token& stop) {
+  FTA_TRY(create_synced_directories(library_directory_));
+  tape_file_ = FTA_TRY(File::open(get_tape_path(library_directory_, tape_name), O_RDWR | O_CREAT));
+  memory_file_ = FTA_TRY(File::open(get_memory_path(library_directory_, tape_name), O_RDWR | O_CREAT));
+  if (FTA_TRY(tape_file_.try_lock())) return {};
+  const File request_file = FTA_TRY(File::open(memory_file_.path(), O_RDONLY));
+  struct flock request = {.l_type = F_RDLCK};
+  if (::fcntl(request_file.descriptor(), F_OFD_SETLK, &request) != 0) {
+    return make_system_error("lock", request_file.path());
+  }
+  const double deadline_s = clock_.get_time_s() + timeout_s;
+  while (!FTA_TRY(tape_file_.try_lock())) {
+    if (clock_.get_time_s() >= deadline_s) {
+      return make_error(ErrorCode::timeout, "another drive has held tape {} for {} s", tape_name, timeout_s);
+    }
+    if (stop.stop_requested() || !clock_.sleep(kLockPollIntervalS, shutdown_)) {
+      return make_error(ErrorCode::cancelled, "the load of tape {} was cancelled", tape_name);
+    }
+  }
+  return {};
+}
+
+Status SimulatedDrive::complete_load() {
+  const double start_s = clock_.get_time_s();
+  state_ = FTA_TRY(read_cartridge_state(memory_file_));
+  const double recovery_s = state_.head_position ? get_locate_s(*state_.head_position) + settings_.unmount_s : 0;
+  FTA_TRY(complete_command(start_s, recovery_s));
+  position_ = stored_position_ = writeback_position_ = 0;
+  is_directory_synced_ = false;
+  const double load_start_s = clock_.get_time_s();
+  FTA_TRY(store_head_position(0));
+  FTA_TRY(complete_command(load_start_s, settings_.mount_s));
+  if (!is_fault_injected("drive.mount_error")) return {};
+  FTA_TRY(store_head_position(std::nullopt));
+  return make_error(ErrorCode::io_error, "drive {}: injected mount error", name_);
+}
+
+bool SimulatedDrive::is_cartridge_requested() const {
+  struct flock probe = {.l_type = F_WRLCK};
+  return ::fcntl(memory_file_.descriptor(), F_OFD_GETLK, &probe) == 0 && probe.l_type != F_UNLCK;
+}
+
+Status SimulatedDrive::unload() {
+  Status status = complete_command(clock_.get_time_s(), get_locate_s(position_) + settings_.unmount_s).and_then([&] {
+    return store_head_position(std::nullopt);
+  });
+  release_cartridge();
+  return status;
+}
+
+void SimulatedDrive::release_cartridge() {
+  memory_file_ = File();
+  tape_file_ = File();
+  position_ = 0;
+}
+
+Status SimulatedDrive::locate(int64_t position) {
+  const double start_s = clock_.get_time_s();
+  // Position 0 is reachable without the tape's directory, so a rewind always works.
+  if (position != 0 && (position < 0 || position > FTA_TRY(get_end_of_data()))) {
+    return make_error(ErrorCode::corrupt, "position {} is beyond the end of data of {}", position, tape_file_.path());
+  }
+  FTA_TRY(complete_command(start_s, get_locate_s(std::abs(position - position_))));
+  return move_head(position);
+}
+
+Status SimulatedDrive::read(std::span<char> buffer) {
+  const double start_s = clock_.get_time_s();
+  if (is_fault_injected("drive.read_error")) {
+    return make_error(ErrorCode::io_error, "drive {}: injected read error", name_);
+  }
+  const size_t byte_count = FTA_TRY(tape_file_.read_at(position_, buffer));
+  if (byte_count > 0 && is_fault_injected("drive.corrupt_read")) buffer[byte_count / 2] ^= 1;
+  FTA_TRY(move_head(position_ + static_cast<int64_t>(byte_count)));
+  FTA_TRY(complete_command(start_s, get_transfer_s(byte_count)));
+  if (byte_count == buffer.size()) return {};
+  return make_error(ErrorCode::corrupt, "{} ends at position {}", tape_file_.path(), position_);
+}
+
+Status SimulatedDrive::write(std::string_view data) {
+  const double start_s = clock_.get_time_s();
+  const int64_t end_position = position_ + std::ssize(data);
+  if (end_position > capacity_bytes_) {
+    return make_error(ErrorCode::end_of_tape, "{} bytes at position {} exceed the capacity of {} bytes", data.size(),
+                      position_, capacity_bytes_);
+  }
+  FTA_TRY(erase());
+  FTA_TRY(tape_file_.write_at(position_, data));
+  if (!data.empty() && is_fault_injected("drive.corrupt_write")) {
+    const size_t index = data.size() / 2;
+    FTA_TRY(
+        tape_file_.write_at(position_ + static_cast<int64_t>(index), std::string(1, static_cast<char>(~data[index]))));
+  }
+  // Without early writeback, the sync in flush would take far longer than flush_s. That sync reports the errors.
+  writeback_position_ = std::min(writeback_position_, position_);
+  if (const int64_t byte_count = end_position - writeback_position_; byte_count >= kWritebackBytes) {
+    ::sync_file_range(tape_file_.descriptor(), writeback_position_, byte_count, SYNC_FILE_RANGE_WRITE);
+    writeback_position_ = end_position;
+  }
+  FTA_TRY(move_head(end_position));
+  return complete_command(start_s, get_transfer_s(data.size()));
+}
+
+Status SimulatedDrive::erase() {
+  if (is_fault_injected("drive.write_error")) {
+    return make_error(ErrorCode::io_error, "drive {}: injected write error", name_);
+  }
+  return FTA_TRY(check_data_before_head()) > position_ ? tape_file_.truncate(position_) : Status{};
+}
+
+Status SimulatedDrive::flush() {
+  const double start_s = clock_.get_time_s();
+  FTA_TRY(tape_file_.sync());
+  if (!is_directory_synced_) FTA_TRY(sync_directory(library_directory_));
+  is_directory_synced_ = true;
+  FTA_TRY(complete_command(start_s, settings_.flush_s));
+  FTA_TRY(check_data_before_head());
+  return {};
+}
+
+Result<int64_t> SimulatedDrive::get_end_of_data() const {
+  struct stat attributes {};
+  if (::fstat(tape_file_.descriptor(), &attributes) != 0) return make_system_error("stat", tape_file_.path());
+  if (attributes.st_nlink == 0) {
+    return make_error(ErrorCode::io_error, "{} was removed while it was loaded", tape_file_.path());
+  }
+  return attributes.st_size;
+}
+
+// Returns the end of data. A write after an outside truncation would leave a hole and still succeed.
+Result<int64_t> SimulatedDrive::check_data_before_head() const {
+  const int64_t end_of_data = FTA_TRY(get_end_of_data());
+  if (end_of_data >= position_) return end_of_data;
+  return make_error(ErrorCode::io_error, "{} was truncated to {} bytes with the head at position {}", tape_file_.path(),
+                    end_of_data, position_);
+}
+
+std::optional<CartridgeMemory> SimulatedDrive::read_memory() const {
+  const std::scoped_lock lock(state_mutex_);
+  return state_.memory;
+}
+
+Status SimulatedDrive::write_memory(const CartridgeMemory& memory) {
+  {
+    const std::scoped_lock lock(state_mutex_);
+    state_.memory = memory;
+    FTA_TRY(write_cartridge_state(memory_file_, state_));
+  }
+  return memory_file_.sync();
+}
+
+Status SimulatedDrive::move_head(int64_t position) {
+  position_ = position;
+  if (std::abs(position - stored_position_) <= capacity_bytes_ / kStoredPositionStepCount) return {};
+  stored_position_ = position;
+  return store_head_position(position);
+}
+
+Status SimulatedDrive::store_head_position(std::optional<int64_t> position) {
+  const std::scoped_lock lock(state_mutex_);
+  state_.head_position = position;
+  return write_cartridge_state(memory_file_, state_);
+}
+
+double SimulatedDrive::get_locate_s(int64_t distance_bytes) const {
+  return settings_.full_locate_s * static_cast<double>(distance_bytes) / static_cast<double>(capacity_bytes_);
+}
+
+double SimulatedDrive::get_transfer_s(size_t byte_count) const {
+  return static_cast<double>(byte_count) / static_cast<double>(settings_.drive_rate_bytes_per_s);
+}
+
+bool SimulatedDrive::is_fault_injected([[maybe_unused]] const char* point) const {
+  return FTA_INJECT_ERROR(point) || FTA_INJECT_ERROR((point + ("." + name_)).c_str());
+}
+
+// Only the lateness of the previous return is deducted. The time between two commands is never made up.
+Status SimulatedDrive::complete_command(double start_s, double duration_s) {
+  const double deadline_s = start_s - overshoot_s_ + duration_s;
+  const double remaining_s = deadline_s - clock_.get_time_s();
+  if (shutdown_.stop_requested() || (remaining_s > 0 && !clock_.sleep(remaining_s, shutdown_))) {
+    return make_error(ErrorCode::cancelled, "drive {} is shutting down", name_);
+  }
+  overshoot_s_ = std::clamp(clock_.get_time_s() - deadline_s, 0.0, kMaxOvershootS);
+  return {};
+}
+
+}  // namespace fta::tape

@@ -1,0 +1,89 @@
+#include "tape/tape_check.h"
+
+namespace fta::tape {
+namespace {
+
+using Kind = TapeFinding::Kind;
+
+Result<TapeFinding> check_label(Drive& drive, const Label& expected, const catalog::TapeInfo& tape) {
+  const bool is_label_recorded = tape.end_position > 0;
+  if (FTA_TRY(drive.device().get_end_of_data()) < kLabelBytes) {
+    return is_label_recorded ? TapeFinding{Kind::loss, "the tape is missing or blank"} : TapeFinding{};
+  }
+  if (drive.checked_state().label == expected) return TapeFinding{};
+  FTA_TRY(drive.locate(0));
+  const Result<Label> label = read_label(drive.make_source());
+  if (!label) {
+    if (label.error().code != ErrorCode::corrupt) return tl::unexpected(label.error());
+    // A crash can tear a label that was never recorded.
+    return is_label_recorded ? TapeFinding{Kind::unreadable, "label: " + label.error().message} : TapeFinding{};
+  }
+  if (auto conflict = find_catalog_conflict({*label, 0}, expected.cluster_id, tape)) {
+    return TapeFinding{Kind::catalog_conflict, *conflict};
+  }
+  if (label->tape_id != tape.tape_id) {
+    return TapeFinding{Kind::other_tape, fmt::format("the label has tape id {}", label->tape_id)};
+  }
+  if (is_label_recorded && label->generation != tape.generation) {
+    return TapeFinding{Kind::loss,
+                       fmt::format("the label has generation {}, expected {}", label->generation, tape.generation)};
+  }
+  drive.checked_state() = {*label, kLabelBytes};
+  return TapeFinding{};
+}
+
+Result<TapeFinding> check_last_trailer(Drive& drive, const catalog::MountedTape& mounted) {
+  const int64_t end_position = mounted.tape.end_position;
+  if (end_position <= kLabelBytes || drive.checked_state().end_position == end_position) return TapeFinding{};
+  FTA_TRY(drive.locate(end_position - kTrailerBytes));
+  const Result<FileHeader> trailer = read_trailer(drive.make_source());
+  if (!trailer && trailer.error().code != ErrorCode::corrupt) return tl::unexpected(trailer.error());
+  if (!trailer || trailer->file_id != mounted.last_file_id) {
+    return TapeFinding{trailer ? Kind::loss : Kind::unreadable,
+                       fmt::format("no trailer of file {} ends at position {}", mounted.last_file_id, end_position),
+                       get_intact_length(end_position - 1, drive.device().read_memory(), mounted.tape)};
+  }
+  drive.checked_state().end_position = end_position;
+  return TapeFinding{};
+}
+
+}  // namespace
+
+std::optional<std::string> find_catalog_conflict(const CartridgeMemory& seen, const std::string& cluster_id,
+                                                 const catalog::TapeInfo& tape) {
+  if (seen.label.cluster_id != cluster_id) {
+    return fmt::format("tape {} belongs to cluster {}, not {}", tape.name, seen.label.cluster_id, cluster_id);
+  }
+  if (seen.label.tape_id == tape.tape_id &&
+      std::pair(seen.label.generation, seen.end_position) > std::pair(tape.generation, tape.end_position)) {
+    return fmt::format("the catalog is older than tape {}: it has generation {} and end {}, the tape has {} and {}",
+                       tape.name, tape.generation, tape.end_position, seen.label.generation, seen.end_position);
+  }
+  return std::nullopt;
+}
+
+int64_t get_intact_length(int64_t limit, const std::optional<CartridgeMemory>& memory, const catalog::TapeInfo& tape) {
+  if (!memory) return limit;
+  return memory->label.generation == tape.generation ? std::min(limit, memory->end_position) : 0;
+}
+
+Result<TapeFinding> check_tape(Drive& drive, const std::string& cluster_id, const catalog::MountedTape& mounted,
+                               bool will_write) {
+  const catalog::TapeInfo& tape = mounted.tape;
+  const std::optional<CartridgeMemory> memory = drive.device().read_memory();
+  if (auto conflict = memory ? find_catalog_conflict(*memory, cluster_id, tape) : std::nullopt) {
+    return TapeFinding{Kind::catalog_conflict, *conflict};
+  }
+  TapeFinding finding = FTA_TRY(check_label(drive, {cluster_id, tape.tape_id, tape.generation}, tape));
+  if (finding.kind != Kind::sound) return finding;
+  if (const int64_t end_of_data = FTA_TRY(drive.device().get_end_of_data()); end_of_data < tape.end_position) {
+    return TapeFinding{Kind::loss, fmt::format("the tape has {} of {} bytes", end_of_data, tape.end_position),
+                       get_intact_length(end_of_data, memory, tape)};
+  }
+  // A memory that lags the catalog can be an old disk's, on which only the trailer shows whether the data is current.
+  const bool is_memory_behind = memory && std::pair(memory->label.generation, memory->end_position) !=
+                                              std::pair(tape.generation, tape.end_position);
+  return will_write || is_memory_behind ? check_last_trailer(drive, mounted) : TapeFinding{};
+}
+
+}  // namespace fta::tape

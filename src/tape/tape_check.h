@@ -1,0 +1,34 @@
+// Compares a cartridge with the catalog's record of it before anything is read or overwritten (R6 to R8).
+#pragma once
+
+#include "tape/drive.h"
+
+namespace fta::tape {
+
+// Returns why the catalog must not be trusted, if the cartridge is another cluster's or has seen a later state (R7).
+std::optional<std::string> find_catalog_conflict(const CartridgeMemory& seen, const std::string& cluster_id,
+                                                 const catalog::TapeInfo& tape);
+
+// For a tape that cannot be right from `limit` on: the length of the prefix that still holds what was recorded. On an
+// old disk, what follows the remembered end of data has since been overwritten.
+int64_t get_intact_length(int64_t limit, const std::optional<CartridgeMemory>& memory, const catalog::TapeInfo& tape);
+
+struct TapeFinding {
+  enum class Kind {
+    sound,
+    catalog_conflict,  // Halt the cluster.
+    other_tape,        // The cartridge must not be overwritten, and it does not hold this tape's files.
+    loss,              // The data after intact_length is gone.
+    unreadable,        // As loss, unless the drive is what garbles the data.
+  };
+  Kind kind = Kind::sound;
+  std::string detail;
+  int64_t intact_length = 0;
+};
+
+// Checks the cartridge memory, the label, the length and, if `will_write`, the last trailer. Does not read again what
+// the drive's CheckedState covers.
+Result<TapeFinding> check_tape(Drive& drive, const std::string& cluster_id, const catalog::MountedTape& mounted,
+                               bool will_write);
+
+}  // namespace fta::tape

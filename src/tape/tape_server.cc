@@ -1,0 +1,164 @@
+#include "tape/tape_server.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <spdlog/spdlog.h>
+
+#include "tape/drive_worker.h"
+#include "tape/library_audit.h"
+#include "tape/simulated_drive.h"
+
+namespace fta::tape {
+namespace {
+
+constexpr double kSyncIntervalS = 0.05;
+constexpr double kMinSyncIntervalS = 0.005;  // Lets the changes of many drives share a call.
+
+template <class Function>
+auto retry_while_unavailable(Function function) {
+  while (true) {
+    auto result = function();
+    if (result || result.error().code != ErrorCode::unavailable) return result;
+    spdlog::warn("waiting for the catalog: {}", result.error().message);
+    sleep_for(kSyncIntervalS);
+  }
+}
+
+std::string get_drive_name(const NodeConfig& node, int index) { return fmt::format("{}-drive-{}", node.name, index); }
+
+class RunningTapeServer final : public TapeServer {
+ public:
+  RunningTapeServer(node::NodeContext& context, const LibraryConfig& library, const std::vector<DriveId>& drive_ids)
+      : context_(context), replicas_(context) {
+    const Settings& settings = context.config.settings;
+    const SessionLimits limits = derive_session_limits(settings, std::max(1, context.node.drive_count));
+    for (int index = 0; index < std::ssize(drive_ids); ++index) {
+      const std::string name = get_drive_name(context.node, index);
+      auto device = std::make_unique<SimulatedDrive>(name, library.directory, settings, shutdown_.get_token());
+      auto drive = std::make_unique<Drive>(drive_ids[index], name, std::move(device), [this] { request_sync(); });
+      workers_.try_emplace(drive_ids[index], context, replicas_, limits, std::move(drive));
+    }
+    context.membership.set_reporter([this](catalog::NodeReport& report) { fill_report(report); });
+    sync_thread_ = run_periodically(kMinSyncIntervalS, [this](const std::stop_token& stop) { sync_drives(stop); });
+    scan_thread_ = run_periodically(0, [&context, &library](const std::stop_token& stop) {
+      if (!sleep_for(context.config.settings.library_scan_interval_s, stop)) return;
+      if (const Status status = scan_library(context, library); !status) {
+        spdlog::error("the scan of library {} is postponed: {}", library.name, status.error().message);
+      }
+    });
+  }
+
+  ~RunningTapeServer() override {
+    context_.membership.set_reporter(nullptr);
+    shutdown_.request_stop();
+  }
+
+ private:
+  void request_sync() {
+    const std::scoped_lock lock(mutex_);
+    is_sync_requested_ = true;
+    sync_requested_.notify_one();
+  }
+
+  void sync_drives(const std::stop_token& stop) {
+    {
+      std::unique_lock lock(mutex_);
+      sync_requested_.wait_for(lock, stop, Seconds(kSyncIntervalS - kMinSyncIntervalS),
+                               [&] { return is_sync_requested_; });
+      is_sync_requested_ = false;
+    }
+    catalog::SyncDrives request{.incarnation = context_.membership.incarnation()};
+    for (const auto& [drive_id, worker] : workers_) {
+      const catalog::DriveStatus status = worker.drive().get_status();
+      if (status.sequence_number != synced_sequence_numbers_[drive_id]) request.statuses.push_back(status);
+    }
+    const Result<std::vector<catalog::MountOrder>> orders = context_.catalog().call(request);
+    if (!orders) {
+      spdlog::warn("cannot synchronize the drives, retrying: {}", orders.error().message);
+      sleep_for(context_.config.settings.heartbeat_interval_s, stop);
+      return;
+    }
+    for (const catalog::DriveStatus& status : request.statuses) {
+      synced_sequence_numbers_[status.drive_id] = status.sequence_number;
+    }
+    std::map<DriveId, const catalog::MountOrder*> orders_by_drive;
+    for (const catalog::MountOrder& order : *orders) orders_by_drive[order.drive_id] = &order;
+    for (auto& [drive_id, worker] : workers_) worker.apply_order(orders_by_drive[drive_id]);
+  }
+
+  void fill_report(catalog::NodeReport& report) {
+    std::map<std::string, double> counters;
+    int faulty_count = 0;
+    for (const auto& [drive_id, worker] : workers_) {
+      worker.drive().add_counters(counters);
+      if (!worker.drive().get_status().is_faulty) continue;
+      ++faulty_count;
+      report.alarms.push_back(fmt::format("drive {} is out of service after repeated errors", worker.drive().name()));
+    }
+    faulty_drives_.Set(faulty_count);
+    for (const auto& [key, value] : counters) {
+      report.counters[key] = value;
+      prometheus::Counter& metric = get_metric(key);
+      metric.Increment(value - metric.Value());
+    }
+  }
+
+  prometheus::Counter& get_metric(const std::string& key) {
+    const auto get_family = [&](const char* name, const char* help) -> auto& {
+      return prometheus::BuildCounter().Name(name).Help(help).Register(context_.metrics);
+    };
+    if (key == "mount_count") return get_family("fta_tape_mounts_total", "Cartridge loads").Add({});
+    if (key.starts_with("drive_s.")) {
+      return get_family("fta_drive_seconds_total", "Drive time by activity")
+          .Add({{"activity", key.substr(key.find('.') + 1)}});
+    }
+    return get_family("fta_tape_bytes_total", "Bytes moved by the drives, with framing")
+        .Add({{"direction", key == "tape_read_bytes" ? "read" : "write"}});
+  }
+
+  node::NodeContext& context_;
+  prometheus::Gauge& faulty_drives_ = prometheus::BuildGauge()
+                                          .Name("fta_faulty_drives")
+                                          .Help("Drives out of service")
+                                          .Register(context_.metrics)
+                                          .Add({});
+  buffer::ReplicaClient replicas_;
+  std::stop_source shutdown_;
+  std::mutex mutex_;
+  std::condition_variable_any sync_requested_;
+  bool is_sync_requested_ = true;
+  std::map<DriveId, int64_t> synced_sequence_numbers_;
+  std::map<DriveId, DriveWorker> workers_;
+  std::jthread sync_thread_;
+  std::jthread scan_thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context) {
+  const std::vector<LibraryConfig>& libraries = context.config.libraries;
+  const auto library = std::find_if(libraries.begin(), libraries.end(),
+                                    [&](const LibraryConfig& other) { return other.name == context.node.library; });
+  if (library == libraries.end()) {
+    return make_error(ErrorCode::invalid_argument, "node {} names the unknown library \"{}\"", context.node.name,
+                      context.node.library);
+  }
+  FTA_TRY(create_synced_directories(library->directory));
+  catalog::RegisterDrives request{.incarnation = context.membership.incarnation(),
+                                  .library = library->name,
+                                  .failure_domain = library->failure_domain,
+                                  .pool = library->pool,
+                                  .tape_count = library->tape_count,
+                                  .tape_capacity_bytes = context.config.settings.tape_capacity_bytes};
+  for (int index = 0; index < context.node.drive_count; ++index) {
+    request.drive_names.push_back(get_drive_name(context.node, index));
+  }
+  const auto registration = FTA_TRY(retry_while_unavailable([&] { return context.catalog().call(request); }));
+  FTA_TRY(retry_while_unavailable([&] { return scan_library(context, *library); }));
+  context.add_json_route<node::AuditRequest>(
+      node::kAuditPath, auth::Permission::internal,
+      [&context, library](const node::AuditRequest& audit) { return audit_library(context, *library, audit.is_deep); });
+  return std::make_unique<RunningTapeServer>(context, *library, registration.drive_ids);
+}
+
+}  // namespace fta::tape
