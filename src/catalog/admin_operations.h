@@ -40,4 +40,196 @@ struct SetDrivesUp {
   FTA_FIELDS(SetDrivesUp, names, selects_all, is_up)
 };
 
+// The first that applies. A `lost` tape is missing or shorter than its record.
+BOOST_DEFINE_ENUM_CLASS(TapeState, disabled, lost, repacking, scratch, full, filling)
+
+struct TapeRow {
+  TapeId tape_id;
+  std::string name;
+  std::string library;
+  std::string pool;
+  TapeState state = TapeState::scratch;
+  int64_t capacity_bytes = 0;
+  int64_t live_file_count = 0;
+  int64_t live_bytes = 0;
+  int64_t dead_bytes = 0;
+  std::optional<double> oldest_delete_at_s;
+  std::string drive;
+  FTA_FIELDS(TapeRow, tape_id, name, library, pool, state, capacity_bytes, live_file_count, live_bytes, dead_bytes,
+             oldest_delete_at_s, drive)
+};
+
+// One page in id order. An empty filter selects all.
+struct DescribeTapes {
+  FTA_OPERATION(describe_tapes, bulk, std::vector<TapeRow>)
+  std::vector<std::string> names;
+  std::string library;
+  std::string pool;
+  TapeId after_tape_id;
+  int limit = 10'000;
+  FTA_FIELDS(DescribeTapes, names, library, pool, after_tape_id, limit)
+};
+
+// Adds blank tapes, numbered after the library's last, and returns their names. Creates the pool if it is new. Errors:
+// invalid_argument, if two pools of a storage class would then share a failure domain.
+struct AddTapes {
+  FTA_OPERATION(add_blank_tapes, single, std::vector<std::string>)
+  RequestIdentity identity;
+  std::string library;
+  std::string pool;  // Empty: that of the library's first tape.
+  int tape_count = 0;
+  int64_t capacity_bytes = 0;  // Zero: that of the library's last tape.
+  FTA_FIELDS(AddTapes, identity, library, pool, tape_count, capacity_bytes)
+};
+
+// A disabled tape is not mounted. Its mount stops, and its recalls move to other copies where there are any.
+struct SetTapesDisabled {
+  FTA_OPERATION(set_tapes_disabled, single, ItemCount)
+  std::vector<std::string> names;
+  bool is_disabled = false;
+  FTA_FIELDS(SetTapesDisabled, names, is_disabled)
+};
+
+// Rewrites the live files to other tapes, after which the tapes become scratch. item_count excludes scratch tapes.
+struct RepackTapes {
+  FTA_OPERATION(repack_tapes, single, ItemCount)
+  std::vector<std::string> names;
+  FTA_FIELDS(RepackTapes, names)
+};
+
+struct QueueRow {
+  QueueKind kind = QueueKind::recall;
+  std::string name;  // Of the tape or the pool.
+  std::string user;
+  int64_t job_count = 0;
+  int64_t queued_bytes = 0;
+  std::optional<double> oldest_age_s;  // An upper bound.
+  FTA_FIELDS(QueueRow, kind, name, user, job_count, queued_bytes, oldest_age_s)
+};
+
+// The archive queues, then the recall queues from the oldest.
+struct ListQueues {
+  FTA_OPERATION(list_queues, single, std::vector<QueueRow>)
+  int limit = 100'000;
+  FTA_FIELDS(ListQueues, limit)
+};
+
+struct StageRequestRow {
+  std::string request_id;
+  std::string user;
+  double created_at_s = 0;
+  int64_t file_count = 0;
+  int64_t waiting_count = 0;
+  int64_t pinned_count = 0;
+  FTA_FIELDS(StageRequestRow, request_id, user, created_at_s, file_count, waiting_count, pinned_count)
+};
+
+// The requests that have a waiting or pinned file, from the oldest.
+struct ListStageRequests {
+  FTA_OPERATION(list_stage_requests, bulk, std::vector<StageRequestRow>)
+  std::string user;  // Empty: all.
+  int limit = 100'000;
+  FTA_FIELDS(ListStageRequests, user, limit)
+};
+
+// For buffer nodes. See NodeInfo::is_draining.
+struct SetNodesDraining {
+  FTA_OPERATION(set_nodes_draining, single, ItemCount)
+  std::vector<std::string> names;
+  bool is_draining = false;
+  FTA_FIELDS(SetNodesDraining, names, is_draining)
+};
+
+struct StorageClassRow {
+  std::string name;
+  std::vector<std::string> pools;
+  FTA_FIELDS(StorageClassRow, name, pools)
+};
+
+struct ListStorageClasses {
+  FTA_OPERATION(list_storage_classes, single, std::vector<StorageClassRow>)
+  FTA_FIELDS(ListStorageClasses)
+};
+
+// Succeeds if the class already has these pools. Errors: already_exists; invalid_argument, if a pool is repeated or two
+// pools share a failure domain.
+struct DefineStorageClass {
+  FTA_OPERATION(define_storage_class, single, Empty)
+  std::string name;
+  std::vector<std::string> pools;
+  FTA_FIELDS(DefineStorageClass, name, pools)
+};
+
+// Applies to files that are written below `path` afterwards. Errors: not_a_directory.
+struct SetDirectoryClass {
+  FTA_OPERATION(set_directory_class, single, Empty)
+  std::string path;
+  std::string storage_class;  // Empty: inherit.
+  FTA_FIELDS(SetDirectoryClass, path, storage_class)
+};
+
+// Nothing in or below a protected directory is deleted, replaced or moved. Errors: not_a_directory.
+struct SetDirectoryProtected {
+  FTA_OPERATION(set_directory_protected, single, Empty)
+  std::string path;
+  bool is_protected = false;
+  FTA_FIELDS(SetDirectoryProtected, path, is_protected)
+};
+
+struct ListProtectedDirectories {
+  FTA_OPERATION(list_protected_directories, single, std::vector<std::string>)
+  FTA_FIELDS(ListProtectedDirectories)
+};
+
+// One reason why a file is waiting.
+struct WaitReason {
+  std::string job;   // "archive copy N", "rewrite copy N" or "recall".
+  std::string code;  // Stable; docs/operations.md lists them.
+  std::string detail;
+  double waiting_s = 0;
+  FTA_FIELDS(WaitReason, job, code, detail, waiting_s)
+};
+
+// One reason for each queued job of the file. Errors: is_a_directory.
+struct ExplainFile {
+  FTA_OPERATION(explain_file, single, std::vector<WaitReason>)
+  std::string path;
+  FTA_FIELDS(ExplainFile, path)
+};
+
+struct DeleteRecord {
+  double deleted_at_s = 0;
+  std::string user;
+  std::string operation;  // delete, delete_directory or replace
+  std::string path;
+  FTA_FIELDS(DeleteRecord, deleted_at_s, user, operation, path)
+};
+
+// The latest deletes of `path`, of anything below it, and of the directories above it, from the newest.
+struct ListDeletes {
+  FTA_OPERATION(list_deletes, bulk, std::vector<DeleteRecord>)
+  std::string path = "/";
+  std::string user;  // Empty: all.
+  int limit = 100;
+  FTA_FIELDS(ListDeletes, path, user, limit)
+};
+
+// Not an operator call: any user who may list `path` can ask, at /api/files/usage.
+struct UsagePage {
+  int64_t file_count = 0;
+  int64_t size = 0;
+  std::vector<std::string> directory_names;
+  std::string next_after_name;  // Empty on the last page.
+  FTA_FIELDS(UsagePage, file_count, size, directory_names, next_after_name)
+};
+
+// Sums one page of a directory's own files, and names the subdirectories on that page. Errors: not_a_directory.
+struct GetDirectoryUsage {
+  FTA_OPERATION(get_directory_usage, bulk, UsagePage)
+  std::string path;
+  std::string after_name;
+  int limit = 50'000;
+  FTA_FIELDS(GetDirectoryUsage, path, after_name, limit)
+};
+
 }  // namespace fta::catalog

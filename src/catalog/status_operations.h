@@ -42,7 +42,7 @@ struct TapeStatus {
   int64_t read_bytes = 0;
   int64_t written_bytes = 0;
   int64_t damaged_copy_count = 0;  // Unreadable or on a lost part of a tape, and not yet rewritten.
-  int64_t lost_file_count = 0;     // Files with a damaged copy, and no healthy copy or replica.
+  int64_t lost_file_count = 0;     // With no healthy copy and no replica; a lower bound above 5,000 damaged copies.
   std::vector<PoolStatus> pools;
   FTA_FIELDS(TapeStatus, capacity_bytes, live_bytes, dead_bytes, mount_count, read_bytes, written_bytes,
              damaged_copy_count, lost_file_count, pools)
@@ -104,6 +104,25 @@ struct GetStatus {
   FTA_OPERATION(get_status, single, ClusterStatus)
   double reclaim_deadline_s = 0;
   FTA_FIELDS(GetStatus, reclaim_deadline_s)
+};
+
+// Payload bytes of the files that entered, and that left, the set of unarchived files.
+struct TrafficSample {
+  double started_at_s = 0;
+  int64_t ingested_bytes = 0;
+  int64_t drained_bytes = 0;
+  FTA_FIELDS(TrafficSample, started_at_s, ingested_bytes, drained_bytes)
+};
+
+struct Traffic {
+  double interval_s = 0;
+  std::vector<TrafficSample> samples;  // The last hour in ascending order, without the intervals that had no traffic.
+  FTA_FIELDS(Traffic, interval_s, samples)
+};
+
+struct GetTraffic {
+  FTA_OPERATION(get_traffic, single, Traffic)
+  FTA_FIELDS(GetTraffic)
 };
 
 }  // namespace fta::catalog

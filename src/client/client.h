@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/admin_operations.h"
 #include "catalog/stage_operations.h"
 #include "catalog/status_operations.h"
 #include "client/messages.h"
@@ -28,6 +29,9 @@ struct ClientOptions {
 
 // The endpoints and the admin token in `directory`/cluster.json.
 Result<ClientOptions> load_client_options(const std::filesystem::path& directory);
+
+// Splits `paths` into the fewest parts that fit in one request each.
+std::vector<std::span<const std::string>> split_paths(std::span<const std::string> paths);
 
 struct CallOptions {
   std::string token;                // Empty: the client's.
@@ -79,6 +83,8 @@ class Client {
   // Calls `visit` for each child, in byte order of the names. An error from `visit` ends the call.
   Status list_directory(const std::string& path, const std::function<Status(const catalog::Entry&)>& visit,
                         const CallOptions& options = {});
+  Result<catalog::UsagePage> get_usage(const std::string& path, const std::string& after_name,
+                                       const CallOptions& options = {});
   // Errors: already_exists, parent_missing.
   Status make_directory(const std::string& path, const CallOptions& options = {});
   Status move_entry(const std::string& source, const std::string& destination, bool may_replace,
@@ -87,7 +93,7 @@ class Client {
   // Each request of up to kMaxBulkPaths is atomic; a longer list takes several.
   Result<DeleteOutcome> delete_files(std::span<const std::string> paths, const CallOptions& options = {});
 
-  // Returns the request id.
+  // Returns the request id. Takes one part of split_paths; the other calls split a longer list.
   Result<std::string> stage_files(std::span<const std::string> paths, std::optional<double> pin_lifetime_s = {},
                                   const CallOptions& options = {});
   // Every file of the request, unordered. STARTED is reported as `submitted`.

@@ -10,6 +10,15 @@ namespace fta::client {
 
 inline constexpr size_t kMaxBulkPaths = 100'000;
 
+// These take the JSON of catalog::LookUpEntry, ListDirectory and GetDirectoryUsage, and need a storage scope.
+inline constexpr const char* kStatTarget = "/api/files/stat";
+inline constexpr const char* kListTarget = "/api/files/list";
+inline constexpr const char* kUsageTarget = "/api/files/usage";
+
+// GET /api/admin/status and POST /api/admin/audit stand beside the operations of catalog/admin_operations.h.
+inline constexpr const char* kStatusTarget = "/api/admin/status";
+inline constexpr const char* kAuditTarget = "/api/admin/audit";
+
 struct DeleteOutcome {
   int64_t deleted_count = 0;
   std::vector<std::string> not_found;
@@ -17,7 +26,7 @@ struct DeleteOutcome {
 };
 
 struct AuditFinding {
-  std::string source;  // "catalog", or the name of the node that found it.
+  std::string source;  // "catalog", or the name of a buffer node or a library.
   std::string kind;
   std::string subject;
   std::string detail;

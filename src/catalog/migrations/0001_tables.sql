@@ -195,6 +195,7 @@ CREATE TABLE segments (
   PRIMARY KEY (file_id, copy_number)
 );
 CREATE INDEX ON segments (tape_id, position);
+CREATE INDEX ON segments (file_id) WHERE is_damaged;
 
 CREATE TABLE drives (
   drive_id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
@@ -302,6 +303,14 @@ CREATE TABLE queue_summaries (
 ) WITH (fillfactor = 50);
 CREATE TABLE queue_deltas (LIKE queue_summaries);
 CREATE TABLE changed_tapes (tape_id int NOT NULL);
+
+-- A ring of one hour. See TrafficSample in status_operations.h.
+CREATE TABLE traffic_samples (
+  slot int PRIMARY KEY,
+  started_at_s bigint NOT NULL,
+  ingested_bytes bigint NOT NULL,
+  drained_bytes bigint NOT NULL
+) WITH (fillfactor = 50);
 
 -- The rows of these tables are short-lived. Vacuum them by dead row count, not by fraction, and never truncate them,
 -- which takes an exclusive lock.

@@ -1,0 +1,9 @@
+fta_add_module(admin LIBRARIES fta_node fta_maintenance)
+
+# Compiles the status page's files into the program.
+foreach(name index.html status.css status.js)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ui/${name})
+  file(READ ui/${name} content)
+  file(CONFIGURE OUTPUT ${name}.inc CONTENT "R\"fta_ui(@content@)fta_ui\"" @ONLY)
+endforeach()
+target_include_directories(fta_admin PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,140 @@
+#include "admin/admin_api.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/audit.h"
+#include "admin/metrics.h"
+#include "catalog/admin_operations.h"
+#include "catalog/stage_operations.h"
+#include "common/path.h"
+#include "common/random.h"
+
+namespace fta::admin {
+namespace {
+
+using auth::Permission;
+
+constexpr int kMaxRowLimit = 100'000;
+constexpr size_t kMaxRequestBytes = 4 << 20;
+
+bool has_only_printable_text(const json::value& value) {
+  if (value.is_string()) return is_printable_text(value.get_string());
+  if (value.is_array()) return std::ranges::all_of(value.get_array(), has_only_printable_text);
+  return !value.is_object() || std::ranges::all_of(value.get_object(), [](const auto& member) {
+    return has_only_printable_text(member.value());
+  });
+}
+
+// Reads an operation from the request, and establishes the catalog's preconditions on its fields.
+template <class Operation>
+Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal& principal) {
+  auto operation = FTA_TRY(exchange.read_json<Operation>(kMaxRequestBytes));
+  if constexpr (requires { operation.path; }) operation.path = FTA_TRY(normalize_path(operation.path));
+  if constexpr (requires { operation.limit; }) {
+    if (operation.limit < 1 || operation.limit > kMaxRowLimit) {
+      return make_error(ErrorCode::invalid_argument, "limit is {}; expected 1 to {}", operation.limit, kMaxRowLimit);
+    }
+  }
+  if constexpr (requires { operation.identity; }) {
+    const std::string key(exchange.request().headers.get("Idempotency-Key"));
+    operation.identity = {principal.subject, key.empty() ? generate_random_id() : key, !key.empty()};
+  }
+  if (!has_only_printable_text(to_json(operation))) {
+    return make_error(ErrorCode::invalid_argument, "a string in the request contains a control character");
+  }
+  return operation;
+}
+
+enum class Effect { none, change };
+
+template <class... Operations>
+void add_operator_routes(const node::NodeContext& context, Effect effect) {
+  const auto add_route = [&]<class Operation>(std::type_identity<Operation>) {
+    const auto handle = [&context, effect](http::Exchange& exchange, const auth::Principal& principal) -> Status {
+      const auto operation = FTA_TRY(read_operation<Operation>(exchange, principal));
+      const auto response = FTA_TRY(context.catalog().call(operation));
+      if (effect == Effect::change) {
+        spdlog::info("operator call: user={:?} function={} request={}", principal.subject, Operation::kFunction,
+                     format_json(operation));
+      }
+      return exchange.respond_json(response);
+    };
+    context.add_route("POST", std::string("/api/admin/") + Operation::kFunction, Permission::admin, handle);
+  };
+  (add_route(std::type_identity<Operations>()), ...);
+}
+
+template <class Operation>
+void add_user_route(const node::NodeContext& context, const char* target) {
+  context.add_route("POST", target, Permission::authenticated,
+                    [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
+                      auto operation = FTA_TRY(read_operation<Operation>(exchange, principal));
+                      if constexpr (requires { operation.file_id; })
+                        operation.file_id = {};  // An id would bypass the check of the path.
+                      FTA_TRY(principal.require(Permission::stat, operation.path));
+                      return exchange.respond_json(FTA_TRY(context.catalog().call(operation)));
+                    });
+}
+
+void add_status_routes(const node::NodeContext& context) {
+  const catalog::GetStatus operation{context.config.settings.reclaim_deadline_s};
+  const auto get_status = [&context, operation] { return context.catalog().call(operation).map(add_cluster_alarms); };
+  context.add_route("GET", client::kStatusTarget, Permission::admin,
+                    [get_status](http::Exchange& exchange, const auth::Principal&) -> Status {
+                      return exchange.respond_json(FTA_TRY(get_status()));
+                    });
+  context.add_route(
+      "GET", "/metrics/cluster", Permission::authenticated,
+      [get_status](http::Exchange& exchange, const auth::Principal&) -> Status {
+        return exchange.respond(
+            {200, {{"Content-Type", "text/plain; version=0.0.4"}}, format_metrics(FTA_TRY(get_status()))});
+      });
+  context.add_route("POST", client::kAuditTarget, Permission::admin,
+                    [&context](http::Exchange& exchange, const auth::Principal&) -> Status {
+                      const auto request = FTA_TRY(exchange.read_json<node::AuditRequest>(kMaxRequestBytes));
+                      return exchange.respond_json(FTA_TRY(audit_cluster(context, request, exchange.get_stop_token())));
+                    });
+}
+
+// These files hold no data, so they need no token; the page asks for one.
+void add_page_routes(http::Router& router) {
+  const auto add_file = [&](const char* path, const char* content_type, const char* content) {
+    const http::Headers headers{{"Content-Type", content_type},
+                                {"Content-Security-Policy",
+                                 "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src "
+                                 "data:; frame-ancestors 'none'"},
+                                {"X-Content-Type-Options", "nosniff"}};
+    router.add_route("GET", path, [headers, content](http::Exchange& exchange) {
+      return exchange.respond({200, headers, content});
+    });
+  };
+  for (const char* path : {"/ui", "/ui/"}) {
+    add_file(path, "text/html; charset=utf-8",
+#include "index.html.inc"
+    );
+  }
+  add_file("/ui/status.css", "text/css",
+#include "status.css.inc"
+  );
+  add_file("/ui/status.js", "text/javascript; charset=utf-8",
+#include "status.js.inc"
+  );
+}
+
+}  // namespace
+
+Status start_admin_api(const node::NodeContext& context) {
+  using namespace catalog;
+  add_operator_routes<ListDrives, DescribeTapes, ListQueues, ListStageRequests, ListNodes, ListStorageClasses,
+                      ListProtectedDirectories, ListDeletes, ExplainFile, GetTraffic>(context, Effect::none);
+  add_operator_routes<SetDrivesUp, AddTapes, SetTapesDisabled, RepackTapes, DeleteStageRequest, SetNodesDraining,
+                      DefineStorageClass, SetDirectoryClass, SetDirectoryProtected>(context, Effect::change);
+  add_user_route<LookUpEntry>(context, client::kStatTarget);
+  add_user_route<ListDirectory>(context, client::kListTarget);
+  add_user_route<GetDirectoryUsage>(context, client::kUsageTarget);
+  add_status_routes(context);
+  add_page_routes(context.router);
+  return {};
+}
+
+}  // namespace fta::admin

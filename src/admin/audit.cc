@@ -1,0 +1,89 @@
+#include "admin/audit.h"
+
+#include <future>
+
+#include "catalog/admin_operations.h"
+#include "common/clock.h"
+#include "maintenance/audit.h"
+
+namespace fta::admin {
+namespace {
+
+constexpr double kAuditTimeoutS = 7 * 86'400;  // A deep audit reads whole disks. A dead node is detected by its lease.
+constexpr double kLeaseCheckIntervalS = 0.5;
+
+// The nodes that can audit each part, by the part's name.
+using AuditPlan = std::map<std::string, std::vector<catalog::NodeInfo>>;
+
+Result<AuditPlan> plan_audit(const node::NodeContext& context) {
+  AuditPlan plan;
+  // A configured part that has never registered stays without a node.
+  for (const LibraryConfig& library : context.config.libraries) plan[library.name];
+  for (const NodeConfig& node : context.config.nodes) {
+    if (node.role == Role::buffer) plan[node.name];
+  }
+  std::map<std::string, std::string> library_by_node;
+  for (const auto& drive : FTA_TRY(context.catalog().call(catalog::ListDrives{})))
+    library_by_node[drive.node] = drive.library;
+  for (const catalog::NodeInfo& node : FTA_TRY(context.catalog().call(catalog::ListNodes{})).nodes) {
+    if (library_by_node.contains(node.name)) plan[library_by_node[node.name]].push_back(node);
+    if (node.role != Role::buffer) continue;
+    const bool is_retired = node.is_draining && !node.is_alive && node.buffer.used_bytes == 0;
+    is_retired ? void(plan.erase(node.name)) : plan[node.name].push_back(node);
+  }
+  return plan;
+}
+
+Result<node::AuditReport> audit_node(const node::NodeContext& context, const catalog::NodeInfo& node,
+                                     const node::AuditRequest& request, const std::stop_token& stop) {
+  if (!node.is_alive) return make_error(ErrorCode::unavailable, "node {} is down", node.name);
+  std::stop_source call;
+  const std::stop_callback forward_stop(stop, [&] { call.request_stop(); });
+  const std::jthread lease_watcher = run_periodically(kLeaseCheckIntervalS, [&](const std::stop_token&) {
+    const auto list = context.membership.get_nodes();
+    const auto current = std::ranges::find(list->nodes, node.node_id, &catalog::NodeInfo::node_id);
+    if (current != list->nodes.end() && !current->is_alive && current->heartbeat_count >= node.heartbeat_count)
+      call.request_stop();
+  });
+  auto report =
+      context.call_node<node::AuditReport>(node.url + node::kAuditPath, request, kAuditTimeoutS, call.get_token());
+  if (!report && call.stop_requested())
+    return make_error(ErrorCode::unavailable, "node {} stopped answering", node.name);
+  return report;
+}
+
+}  // namespace
+
+Result<client::AuditOutcome> audit_cluster(const node::NodeContext& context, const node::AuditRequest& request,
+                                           const std::stop_token& stop) {
+  std::vector<std::pair<std::string, std::future<Result<node::AuditReport>>>> parts;
+  const AuditPlan plan = FTA_TRY(plan_audit(context));
+  parts.emplace_back("catalog",
+                     std::async(std::launch::async, [&] { return maintenance::audit_catalog(context.catalog()); }));
+  for (const auto& part : plan) {
+    parts.emplace_back(part.first, std::async(std::launch::async, [&] {
+                         Result<node::AuditReport> report =
+                             make_error(ErrorCode::unavailable, "no node has registered for it");
+                         for (const catalog::NodeInfo& node : part.second) {
+                           report = audit_node(context, node, request, stop);
+                           if (report) break;
+                         }
+                         return report;
+                       }));
+  }
+  client::AuditOutcome outcome;
+  for (auto& [name, pending_report] : parts) {
+    const Result<node::AuditReport> report = pending_report.get();
+    if (!report) {
+      outcome.errors.push_back(fmt::format("{}: {}", name, report.error().message));
+      continue;
+    }
+    outcome.checked_count += report->checked_count;
+    for (const auto& [kind, subject, detail] : report->violations)
+      outcome.violations.push_back({name, kind, subject, detail});
+  }
+  outcome.is_complete = outcome.errors.empty();
+  return outcome;
+}
+
+}  // namespace fta::admin

@@ -1,0 +1,155 @@
+-- The operations of admin_operations.h that change something.
+
+-- Returns the error for the first of `names` that is not among `known_names`, or null.
+CREATE FUNCTION check_names(noun text, names text[], known_names text[]) RETURNS jsonb LANGUAGE sql STABLE
+RETURN (SELECT fail('not_found', format('there is no %s named "%s"', noun, name))
+        FROM (SELECT unnest(names) EXCEPT SELECT unnest(known_names)) missing (name) ORDER BY name LIMIT 1);
+
+CREATE FUNCTION check_new_name(noun text, name text) RETURNS jsonb LANGUAGE sql STABLE
+RETURN CASE WHEN name !~ '^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$'
+            THEN fail('invalid_argument', format('%s name "%s" must be 1 to 64 letters, digits, dots, hyphens or underscores', noun, name)) END;
+
+CREATE FUNCTION check_tape_names(names text[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN check_names('tape', names, ARRAY(SELECT name FROM tapes WHERE name = ANY (names)));
+END $$;
+
+CREATE FUNCTION check_directory(path text, id bigint) RETURNS jsonb LANGUAGE sql STABLE
+RETURN CASE WHEN id IS NULL THEN fail_not_found(path) WHEN is_file_id(id) THEN fail('not_a_directory', path || ' is a file') END;
+
+-- sync_drives orders the mount of a drive that is down, or of a tape that is disabled, to stop.
+CREATE FUNCTION set_drives_up(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  names text[] := to_text_array(request->'names');
+  refusal jsonb := check_names('drive', names, ARRAY(SELECT name FROM drives));
+  drive_ids int[];
+BEGIN
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  drive_ids := ARRAY(SELECT drive_id FROM drives WHERE (request->'selects_all')::boolean OR name = ANY (names) ORDER BY drive_id FOR UPDATE);
+  UPDATE drives SET is_up = (request->'is_up')::boolean WHERE drive_id = ANY (drive_ids);
+  RETURN count_items(cardinality(drive_ids));
+END $$;
+
+CREATE FUNCTION set_tapes_disabled(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  names text[] := to_text_array(request->'names');
+  tape_ids int[] := ARRAY(SELECT tape_id FROM tapes WHERE name = ANY (names));
+BEGIN
+  IF check_tape_names(names) IS NOT NULL THEN RETURN check_tape_names(names); END IF;
+  PERFORM lock_tapes(tape_ids);
+  UPDATE tapes SET is_disabled = (request->'is_disabled')::boolean, retry_at_s = NULL WHERE tape_id = ANY (tape_ids);
+  RETURN count_items(cardinality(tape_ids));
+END $$;
+
+CREATE FUNCTION repack_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  names text[] := to_text_array(request->'names');
+  tape_ids int[] := ARRAY(SELECT tape_id FROM tapes WHERE name = ANY (names) ORDER BY tape_id);
+BEGIN
+  IF check_tape_names(names) IS NOT NULL THEN RETURN check_tape_names(names); END IF;
+  PERFORM lock_tapes(tape_ids);
+  PERFORM start_repack(id) FROM unnest(tape_ids) id;
+  RETURN count_items((SELECT count(*) FROM tapes WHERE tape_id = ANY (tape_ids) AND is_repacking));
+END $$;
+
+CREATE FUNCTION set_nodes_draining(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  names text[] := to_text_array(request->'names');
+  refusal jsonb := check_names('buffer node', names, ARRAY(SELECT name FROM nodes WHERE role = 'buffer'));
+BEGIN
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  UPDATE nodes SET is_draining = (request->'is_draining')::boolean WHERE name = ANY (names);
+  RETURN count_items((SELECT count(*) FROM nodes WHERE name = ANY (names)));
+END $$;
+
+-- Returns the error if two of the pools have tapes in one failure domain, counting a planned tape of `added_pool_id` in
+-- `added_library_id`. Precondition: the cluster's row is locked, which serializes changes of pools and classes.
+CREATE FUNCTION check_failure_domains(class_name text, pool_ids int[], added_pool_id int, added_library_id int) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT fail('invalid_argument', format('pools %s of storage class %s would share the failure domain %s',
+                                                 string_agg(DISTINCT pool, ' and '), class_name, failure_domain))
+          FROM (SELECT (SELECT name FROM pools WHERE pool_id = placed.pool_id) pool,
+                       (SELECT failure_domain FROM libraries WHERE library_id = placed.library_id)
+                FROM (SELECT pool_id, library_id FROM tapes UNION SELECT added_pool_id, added_library_id) placed
+                WHERE pool_id = ANY (pool_ids)) domains
+          GROUP BY failure_domain HAVING count(DISTINCT pool) > 1 LIMIT 1);
+END $$;
+
+CREATE FUNCTION add_blank_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  fingerprint text := 'add_blank_tapes ' || (request - 'identity')::text;
+  outcome jsonb := find_outcome(request, fingerprint);
+  tape_count int := request->>'tape_count';
+  capacity bigint := nullif((request->>'capacity_bytes')::bigint, 0);
+  pool_name text := nullif(request->>'pool', '');
+  library libraries;
+  pool int;
+  last_tape tapes;
+BEGIN
+  IF outcome IS NOT NULL THEN RETURN outcome; END IF;
+  PERFORM FROM cluster FOR UPDATE;
+  SELECT * INTO library FROM libraries WHERE name = request->>'library';
+  SELECT * INTO last_tape FROM tapes WHERE library_id = library.library_id ORDER BY tape_id DESC LIMIT 1;
+  capacity := coalesce(capacity, last_tape.capacity_bytes);
+  pool_name := coalesce(pool_name, (SELECT name FROM pools WHERE pool_id = (
+    SELECT pool_id FROM tapes WHERE library_id = library.library_id ORDER BY tape_id LIMIT 1)));
+  pool := (SELECT pool_id FROM pools WHERE name = pool_name);
+  outcome := coalesce(
+    check_names('library', ARRAY[request->>'library'], ARRAY[library.name]), check_new_name('pool', coalesce(pool_name, '')),
+    CASE WHEN tape_count NOT BETWEEN 1 AND 100000 THEN fail('invalid_argument', format('tape_count is %s; expected 1 to 100000', tape_count))
+         WHEN coalesce(capacity, 0) NOT BETWEEN 10000 AND 1e15
+         THEN fail('invalid_argument', format('capacity_bytes is %s; expected 10 kB to 1 PB', capacity)) END,
+    (SELECT refusal FROM storage_classes, check_failure_domains(name, pool_ids, pool, library.library_id) refusal
+     WHERE pool = ANY (pool_ids) AND refusal IS NOT NULL LIMIT 1));
+  IF outcome IS NOT NULL THEN RETURN outcome; END IF;
+  IF pool IS NULL THEN INSERT INTO pools (name) VALUES (pool_name) RETURNING pool_id INTO pool; END IF;
+  PERFORM add_tapes(library, pool, tape_count, capacity);
+  RETURN store_outcome(request, fingerprint, to_jsonb(ARRAY(
+    SELECT name FROM tapes WHERE library_id = library.library_id AND tape_id > coalesce(last_tape.tape_id, 0) ORDER BY tape_id)));
+END $$;
+
+CREATE FUNCTION define_storage_class(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  class_name text := request->>'name';
+  pool_names text[] := to_text_array(request->'pools');
+  new_pool_ids int[] := ARRAY(SELECT (SELECT pool_id FROM pools WHERE name = pool_name) FROM unnest(pool_names) pool_name);
+  refusal jsonb;
+BEGIN
+  PERFORM FROM cluster FOR UPDATE;
+  refusal := coalesce(
+    check_new_name('class', class_name), check_names('pool', pool_names, ARRAY(SELECT name FROM pools)),
+    CASE WHEN pool_names = '{}' OR (SELECT count(DISTINCT name) < count(*) FROM unnest(pool_names) name)
+         THEN fail('invalid_argument', 'a storage class needs at least one pool, and a different pool for each copy') END,
+    check_failure_domains(class_name, new_pool_ids, NULL, NULL),
+    (SELECT fail('already_exists', format('storage class %s exists with other pools, and a class cannot change', name))
+     FROM storage_classes WHERE name = class_name AND pool_ids <> new_pool_ids));
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  INSERT INTO storage_classes (name, pool_ids) VALUES (class_name, new_pool_ids) ON CONFLICT DO NOTHING;
+  RETURN '{}';
+END $$;
+
+CREATE FUNCTION set_directory_class(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  class_name text := coalesce(nullif(request->>'storage_class', ''), CASE request->>'path' WHEN '/' THEN 'default' END);
+  id bigint;
+  refusal jsonb;
+BEGIN
+  PERFORM lock_namespace(false);
+  id := (resolve_path(request->>'path')).entry_id;
+  refusal := coalesce(check_directory(request->>'path', id),
+                      check_names('storage class', array_remove(ARRAY[class_name], NULL), ARRAY(SELECT name FROM storage_classes)));
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  UPDATE entries SET class_id = (SELECT class_id FROM storage_classes WHERE name = class_name) WHERE entry_id = id;
+  RETURN '{}';
+END $$;
+
+-- The exclusive lock waits for the deletes that have already passed their check.
+CREATE FUNCTION set_directory_protected(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE id bigint;
+BEGIN
+  PERFORM lock_namespace(true);
+  id := (resolve_path(request->>'path')).entry_id;
+  UPDATE entries SET is_protected = (request->'is_protected')::boolean WHERE entry_id = id AND is_directory;
+  RETURN coalesce(check_directory(request->>'path', id), '{}');
+END $$;

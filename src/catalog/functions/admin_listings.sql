@@ -1,0 +1,95 @@
+-- The read-only operations of admin_operations.h.
+
+CREATE FUNCTION list_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_jsonb(ARRAY(
+    SELECT jsonb_build_object(
+      'name', name, 'library', library_name, 'node', node_name, 'state', state, 'activity', CASE WHEN is_alive THEN activity END,
+      'tape', (SELECT name FROM tapes WHERE tape_id = coalesce(mount.tape_id, CASE WHEN drive.is_alive THEN drive.loaded_tape_id END)),
+      'mount_id', mount.mount_id, 'mount_kind', mount.kind)
+    FROM (SELECT *, (SELECT name FROM libraries WHERE library_id = drive_states.library_id) library_name FROM drive_states) drive
+         LEFT JOIN LATERAL (SELECT * FROM mounts WHERE drive_id = drive.drive_id OFFSET 0) mount ON true
+    ORDER BY library_name, node_name, drive.drive_id));
+END $$;
+
+CREATE FUNCTION describe_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  names text[] := to_text_array(request->'names');
+  library int := (SELECT library_id FROM libraries WHERE name = request->>'library');
+  pool int := (SELECT pool_id FROM pools WHERE name = request->>'pool');
+  after_id int := coalesce((request->>'after_tape_id')::int, 0);
+BEGIN
+  RETURN coalesce(
+    check_tape_names(names),
+    check_names('library', array_remove(ARRAY[request->>'library'], ''), ARRAY(SELECT name FROM libraries)),
+    check_names('pool', array_remove(ARRAY[request->>'pool'], ''), ARRAY(SELECT name FROM pools)),
+    to_jsonb(ARRAY(
+      SELECT to_jsonb(tape) || jsonb_build_object('library', (SELECT name FROM libraries WHERE library_id = tape.library_id),
+                                                  'pool', (SELECT name FROM pools WHERE pool_id = tape.pool_id),
+                                                  'drive', (SELECT name FROM drives WHERE loaded_tape_id = tape.tape_id LIMIT 1))
+      FROM tape_states tape
+      WHERE tape_id > after_id AND (names = '{}' OR name = ANY (names)) AND library_id = coalesce(library, library_id)
+            AND pool_id = coalesce(pool, pool_id)
+      ORDER BY tape_id LIMIT (request->>'limit')::int)));
+END $$;
+
+CREATE FUNCTION list_queues(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_jsonb(ARRAY(
+    SELECT jsonb_build_object(
+      'kind', kind, 'user', user_name, 'job_count', job_count, 'queued_bytes', byte_count,
+      'name', CASE kind WHEN 'recall' THEN (SELECT name FROM tapes WHERE tape_id = key) ELSE (SELECT name FROM pools WHERE pool_id = key) END,
+      'oldest_age_s', CASE WHEN kind = 'recall' THEN oldest_age_s
+                           WHEN kind <> 'held_archive' THEN get_age(get_oldest_archive_time(key::int, kind = 'repack_archive')) END)
+    FROM queue_ages WHERE kind NOT IN ('unarchived', 'pin')
+    ORDER BY CASE WHEN kind = 'recall' THEN -oldest_age_s END NULLS FIRST, kind, key LIMIT (request->>'limit')::int));
+END $$;
+
+CREATE FUNCTION list_stage_requests(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_jsonb(ARRAY(
+    SELECT (SELECT to_jsonb(active) || jsonb_build_object('request_id', replace(request_id::text, '-', ''), 'user', user_name,
+                                                          'created_at_s', created_at_s, 'file_count', file_count)
+            FROM stage_requests WHERE request_id = active.id)
+    FROM (SELECT request_id id, count(*) FILTER (WHERE state = 'submitted') waiting_count,
+                 count(*) FILTER (WHERE state = 'completed') pinned_count
+          FROM (SELECT request_id, state FROM stage_files WHERE file_id IS NOT NULL AND request->>'user' IN ('', user_name) OFFSET 0) open
+          GROUP BY request_id) active
+    ORDER BY (SELECT created_at_s FROM stage_requests WHERE request_id = active.id) LIMIT (request->>'limit')::int));
+END $$;
+
+CREATE FUNCTION list_storage_classes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_jsonb(ARRAY(
+    SELECT jsonb_build_object('name', name, 'pools', ARRAY(SELECT (SELECT name FROM pools WHERE pool_id = id) FROM unnest(pool_ids) id))
+    FROM storage_classes ORDER BY name));
+END $$;
+
+CREATE FUNCTION list_protected_directories(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_jsonb(ARRAY(SELECT get_path(entry_id) FROM entries WHERE is_protected ORDER BY 1));
+END $$;
+
+CREATE FUNCTION list_deletes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
+DECLARE prefix text := rtrim(request->>'path', '/') || '/';
+BEGIN
+  RETURN to_jsonb(ARRAY(
+    SELECT jsonb_build_object('deleted_at_s', deleted_at_s, 'user', user_name, 'operation', operation, 'path', path)
+    FROM delete_log, unnest(paths) path
+    WHERE request->>'user' IN ('', user_name)
+          AND (starts_with(path || '/', prefix) OR (operation = 'delete_directory' AND starts_with(prefix, path || '/')))
+    ORDER BY log_id DESC LIMIT (request->>'limit')::int));
+END $$;
+
+CREATE FUNCTION get_directory_usage(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  directory_id bigint := (resolve_path(request->>'path')).entry_id;
+  after_name text := request->>'after_name';
+  row_limit int := request->>'limit';
+BEGIN
+  RETURN coalesce(check_directory(request->>'path', directory_id), (
+    SELECT jsonb_build_object('file_count', count(size), 'size', sum(size), 'directory_names', array_agg(name) FILTER (WHERE is_directory),
+                              'next_after_name', CASE WHEN count(*) = row_limit THEN max(name) END)
+    FROM (SELECT name, is_directory, (SELECT size FROM files WHERE file_id = entry_id) FROM entries
+          WHERE parent_id = directory_id AND name > after_name ORDER BY name LIMIT row_limit) page));
+END $$;

@@ -1,0 +1,133 @@
+-- See status_operations.h. The functions are STABLE, so one status is one snapshot.
+
+-- queue_totals with the bound on each queue's oldest job.
+CREATE VIEW queue_ages AS
+SELECT kind, key, user_name, sum(job_count)::bigint job_count, sum(byte_count)::bigint byte_count,
+       greatest(get_time() - min(oldest_at_s), 0) oldest_age_s
+FROM (TABLE queue_summaries UNION ALL TABLE queue_deltas) parts
+GROUP BY kind, key, user_name HAVING sum(job_count) <> 0;
+
+CREATE VIEW drive_states AS
+SELECT drives.*, node.name node_name,
+       CASE WHEN NOT is_up THEN 'down' WHEN NOT node.is_alive THEN 'offline' WHEN is_faulty THEN 'faulty' ELSE 'up' END state,
+       node.is_alive
+FROM drives, LATERAL (SELECT * FROM nodes WHERE node_id = drives.node_id OFFSET 0) node;
+
+CREATE VIEW tape_states AS
+SELECT tapes.*, CASE WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL THEN 'lost' WHEN is_repacking THEN 'repacking'
+                     WHEN is_scratch THEN 'scratch' WHEN is_full THEN 'full' ELSE 'filling' END state
+FROM tapes;
+
+-- Unlike greatest(), it keeps null.
+CREATE FUNCTION get_age(at_s float8) RETURNS float8 LANGUAGE sql STABLE RETURN get_time() - CASE WHEN at_s > get_time() THEN get_time() ELSE at_s END;
+
+CREATE FUNCTION get_buffer_status() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  oldest_at_s float8 := least(
+    (SELECT min(get_oldest_archive_time(pool_id, false)) FROM pools),
+    (SELECT min(created_at_s + 0) FROM archive_jobs WHERE mount_id IS NOT NULL AND NOT is_repack),
+    (SELECT min(created_at_s + 0) FROM archive_jobs WHERE retry_at_s IS NOT NULL AND NOT is_repack));
+BEGIN
+  RETURN (SELECT jsonb_build_object(
+            'capacity_bytes', sum((report#>'{buffer,capacity_bytes}')::bigint), 'used_bytes', sum((report#>'{buffer,used_bytes}')::bigint),
+            'ingest_available_bytes', sum((report#>'{buffer,ingest_available_bytes}')::bigint) FILTER (WHERE NOT is_draining))
+          FROM node_reports WHERE role = 'buffer' AND is_alive)
+      || (SELECT jsonb_build_object(
+            'unarchived_files', sum(job_count) FILTER (WHERE kind = 'unarchived'),
+            'unarchived_bytes', sum(byte_count) FILTER (WHERE kind = 'unarchived'),
+            'pinned_files', sum(job_count) FILTER (WHERE kind = 'pin'), 'pinned_bytes', sum(byte_count) FILTER (WHERE kind = 'pin'),
+            'oldest_unarchived_age_s', get_age(oldest_at_s))
+          FROM queue_totals WHERE kind IN ('unarchived', 'pin'));
+END $$;
+
+-- Reads only the segments that are damaged, or that lie on a lost tape.
+CREATE VIEW damaged_segments AS
+SELECT file_id FROM segments WHERE is_damaged
+UNION ALL
+SELECT lost.file_id FROM tapes, LATERAL (
+  SELECT file_id FROM segments WHERE tape_id = tapes.tape_id AND position + length > tapes.intact_length AND NOT is_damaged OFFSET 0) lost
+WHERE intact_length IS NOT NULL;
+
+CREATE FUNCTION get_tape_status(counters jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (
+    WITH totals AS (
+      SELECT pool_id, count(*) tape_count, count(*) FILTER (WHERE state = 'scratch') scratch_tape_count,
+             sum(capacity_bytes - end_position) FILTER (WHERE state IN ('scratch', 'filling')) free_bytes,
+             sum(capacity_bytes) capacity_bytes, sum(live_bytes) live_bytes, sum(dead_bytes) dead_bytes
+      FROM tape_states GROUP BY pool_id)
+    SELECT jsonb_build_object(
+      'capacity_bytes', sum(capacity_bytes), 'live_bytes', sum(live_bytes), 'dead_bytes', sum(dead_bytes),
+      'mount_count', round((counters->'mount_count')::numeric), 'read_bytes', round((counters->'tape_read_bytes')::numeric),
+      'written_bytes', round((counters->'tape_written_bytes')::numeric),
+      'damaged_copy_count', (SELECT count(*) FROM damaged_segments),
+      'lost_file_count', (SELECT count(DISTINCT file_id) FROM (SELECT * FROM damaged_segments LIMIT 5000) damaged
+                          WHERE (SELECT get_locality(files) FROM files WHERE file_id = damaged.file_id) = 'lost'),
+      'pools', jsonb_agg(jsonb_build_object(
+        'name', name, 'tape_count', tape_count, 'scratch_tape_count', scratch_tape_count, 'free_bytes', free_bytes,
+        'archive_jobs', (SELECT sum(job_count) FROM queue_totals WHERE kind IN ('archive', 'repack_archive', 'held_archive')
+                                                                       AND key = pools.pool_id)) ORDER BY name))
+    FROM pools LEFT JOIN totals USING (pool_id));
+END $$;
+
+-- The scheduler knows pools only by id, so a message that starts with "pool ID " gets the pool's name instead.
+CREATE FUNCTION get_alarms() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_agg(alarm ORDER BY source, message) FROM (
+    SELECT name source, coalesce((SELECT regexp_replace(message, '\d+', name) FROM pools
+                                  WHERE starts_with(message, format('pool %s ', pool_id))), message) message
+    FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
+    UNION ALL SELECT name, 'the node is down' FROM nodes WHERE NOT is_alive AND NOT is_draining
+    UNION ALL SELECT 'cluster', 'no scheduler is leading, so no tape is mounted and nothing is purged'
+    FROM scheduler_state WHERE get_time() - ticked_at_s > 10) alarm);
+END $$;
+
+CREATE FUNCTION get_status(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  counters jsonb := (SELECT jsonb_object_agg(key, total)
+                     FROM (SELECT key, sum(value::numeric) total FROM incarnations, jsonb_each(report->'counters') GROUP BY key) totals);
+BEGIN
+  RETURN jsonb_build_object(
+    'now_s', get_time(), 'counters', counters, 'alarms', get_alarms(), 'buffer', get_buffer_status(), 'tape', get_tape_status(counters),
+    'queues', (
+      SELECT jsonb_build_object(
+        'archive_jobs', sum(job_count) FILTER (WHERE kind <> 'recall'), 'archive_bytes', sum(byte_count) FILTER (WHERE kind <> 'recall'),
+        'recall_jobs', sum(job_count) FILTER (WHERE kind = 'recall'), 'recall_bytes', sum(byte_count) FILTER (WHERE kind = 'recall'),
+        'oldest_recall_age_s', max(oldest_age_s) FILTER (WHERE kind = 'recall'))
+      FROM queue_ages WHERE kind NOT IN ('unarchived', 'pin')),
+    'reclaim', (
+      SELECT jsonb_build_object(
+        'pending_purges', purge_count, 'repacking_tape_count', repacking_count, 'deadline_s', request->'reclaim_deadline_s',
+        'oldest_delete_age_s', get_age(least(unpurged.oldest_at_s, unreclaimed.oldest_at_s)))
+      FROM (SELECT count(*) purge_count, min(deleted_at_s) oldest_at_s FROM purge_queue) unpurged,
+           (SELECT count(*) FILTER (WHERE is_repacking) repacking_count, min(oldest_delete_at_s) oldest_at_s FROM tapes) unreclaimed),
+    'drives', (
+      SELECT jsonb_build_object('total_count', count(*), 'usable_count', count(*) FILTER (WHERE state = 'up'),
+                                'busy_count', (SELECT count(*) FROM mounts))
+      FROM drive_states),
+    'nodes', (
+      SELECT jsonb_build_object('total_count', count(*), 'alive_count', count(*) FILTER (WHERE is_alive),
+                                'leader', min(name) FILTER (WHERE incarnation = (SELECT incarnation FROM leader)))
+      FROM nodes));
+END $$;
+
+-- Only the leader deletes deltas, when it folds them, so the ring has one writer.
+CREATE FUNCTION record_traffic() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE interval_number bigint := floor(get_time() / 5);
+BEGIN
+  INSERT INTO traffic_samples AS sample
+  SELECT interval_number % 720, interval_number * 5, sum(greatest(byte_count, 0)), sum(greatest(-byte_count, 0))
+  FROM old_rows WHERE kind = 'unarchived' HAVING count(*) > 0
+  ON CONFLICT (slot) DO UPDATE
+  SET started_at_s = excluded.started_at_s,
+      ingested_bytes = excluded.ingested_bytes + sample.ingested_bytes * (sample.started_at_s = excluded.started_at_s)::int,
+      drained_bytes = excluded.drained_bytes + sample.drained_bytes * (sample.started_at_s = excluded.started_at_s)::int;
+  RETURN NULL;
+END $$;
+CREATE TRIGGER on_fold AFTER DELETE ON queue_deltas REFERENCING OLD TABLE old_rows EXECUTE FUNCTION record_traffic();
+
+CREATE FUNCTION get_traffic(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN jsonb_build_object('interval_s', 5, 'samples', ARRAY(
+    SELECT traffic_samples FROM traffic_samples WHERE get_time() - started_at_s BETWEEN 0 AND 3600 ORDER BY started_at_s));
+END $$;

@@ -1,0 +1,179 @@
+#include <fcntl.h>
+
+#include "cli/stage.h"
+#include "cli/transfer.h"
+#include "cli/walk.h"
+#include "common/path.h"
+
+namespace fta::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Short, so that an interrupted command leaves no lasting pins. A file whose pin expires is staged again.
+constexpr double kPinLifetimeS = 6 * 3600;
+
+Result<bool> has_local_copy(const fs::path& local_path, const RemoteFile& remote) {
+  std::error_code ignored;
+  const fs::file_status status = fs::status(local_path, ignored);
+  if (!fs::exists(status)) return false;
+  // The final rename would replace a device or a pipe.
+  if (!fs::is_regular_file(status)) {
+    return make_error(ErrorCode::invalid_argument, "{} exists and is not a regular file", local_path.string());
+  }
+  const auto file = File::open(local_path, O_RDONLY);
+  return file && file->get_size() == remote.size && compute_file_adler32(*file, remote.size) == remote.adler32;
+}
+
+// File ids name immutable content, so what an earlier command left under this name is a prefix of the same bytes.
+fs::path get_partial_path(const fs::path& local_path, const RemoteFile& remote) {
+  const uint32_t name_hash = compute_crc32c(local_path.filename().string());
+  return local_path.parent_path() / fmt::format(".fta-{:08x}-{}.partial", name_hash, remote.file_id);
+}
+
+Status download_file(client::Client& client, const RemoteFile& remote, const fs::path& local_path,
+                     const client::CallOptions& options, const std::function<void(int64_t)>& set_offset) {
+  const fs::path partial_path = get_partial_path(local_path, remote);
+  const File file = FTA_TRY(mark_as_local(File::open(partial_path, O_RDWR | O_CREAT | O_NOFOLLOW, 0666)));
+  if (!FTA_TRY(mark_as_local(file.try_lock()))) {
+    return make_error(ErrorCode::already_exists, "another `fta get` is writing {}", local_path.string());
+  }
+  int64_t written_bytes = FTA_TRY(mark_as_local(file.get_size()));
+  // At least the last byte comes from the server, which confirms that the file still exists.
+  client::Download download{.path = remote.path,
+                            .offset = std::min(written_bytes, std::max<int64_t>(remote.size - 1, 0))};
+  download.adler32 = FTA_TRY(compute_file_adler32(file, download.offset));
+  download.sink = [&](int64_t offset, std::string_view data) {
+    written_bytes = std::max(written_bytes, offset + std::ssize(data));
+    set_offset(offset);
+    return mark_as_local(file.write_at(offset, data));
+  };
+  const auto digest = client.get_file(download, options);
+  if (!digest) {
+    const bool is_resumable = written_bytes > 0 && digest.error().is_retryable();
+    if (!is_resumable) FTA_TRY(mark_as_local(remove_file(partial_path)));
+    return tl::unexpected(digest.error());
+  }
+  if (written_bytes > digest->size) FTA_TRY(mark_as_local(file.truncate(digest->size)));
+  return mark_as_local(rename_file(partial_path, local_path));
+}
+
+// Downloads what is on disk while the rest is recalled, and releases each recalled file after its download.
+class TreeDownload {
+ public:
+  TreeDownload(const Session& session, const RemoteTree& tree, int job_count,
+               std::function<fs::path(const std::string&)> get_local_path, TransferBatch& batch)
+      : session_(session),
+        tree_(tree),
+        job_count_(job_count),
+        get_local_path_(std::move(get_local_path)),
+        batch_(batch),
+        call_options_(session.make_transfer_options(batch.progress())) {}
+
+  Status run() {
+    std::vector<std::string> online_paths;
+    FTA_TRY(run_in_parallel(tree_.files.size(), job_count_,
+                            [&](size_t index) { return classify(tree_.files[index], online_paths); }));
+    do {
+      std::vector<std::string> request_ids;
+      Status status = run_round(std::exchange(online_paths, {}), request_ids);
+      for (const std::string& request_id : request_ids) {
+        const Status deleted = session_.client.delete_stage_request(request_id);
+        if (!deleted)
+          batch_.progress().print_notice(add_subject("stage request " + request_id, deleted.error()).message);
+      }
+      if (!status) return status;
+    } while (!offline_paths_.empty());
+    return {};
+  }
+
+ private:
+  Status classify(const RemoteFile& file, std::vector<std::string>& online_paths) {
+    using catalog::Locality;
+    const Result<bool> is_present = has_local_copy(get_local_path_(file.path), file);
+    if (is_present != false) {
+      return batch_.run_transfer(file.path, file.size, [&](const auto&) { return is_present.map(std::logical_not()); });
+    }
+    const bool is_online =
+        file.locality == Locality::none || file.locality == Locality::disk || file.locality == Locality::disk_and_tape;
+    const std::lock_guard lock(mutex_);
+    (is_online ? online_paths : offline_paths_).push_back(file.path);
+    return {};
+  }
+
+  Status run_round(const std::vector<std::string>& online_paths, std::vector<std::string>& request_ids) {
+    const std::vector<std::string> staged_paths = std::exchange(offline_paths_, {});
+    FTA_TRY(submit_stage_requests(session_.client, staged_paths, kPinLifetimeS, request_ids));
+    if (!staged_paths.empty()) {
+      batch_.progress().print_notice(
+          fmt::format("recalling {} from tape", format_count(std::ssize(staged_paths), "file")));
+    }
+    FTA_TRY(download_files(online_paths));
+    return wait_for_recalls(session_, request_ids, batch_.progress(),
+                            [&](const std::string& request_id, const auto& paths) -> Status {
+                              FTA_TRY(download_files(paths));
+                              return session_.client.release_files(request_id, paths);
+                            });
+  }
+
+  // Files that were evicted meanwhile are left for the next round.
+  Status download_files(const std::vector<std::string>& paths) {
+    return run_in_parallel(paths.size(), job_count_, [&](size_t index) -> Status {
+      const auto file = std::ranges::lower_bound(tree_.files, paths[index], {}, &RemoteFile::path);
+      FTA_CHECK(file != tree_.files.end() && file->path == paths[index]);
+      Status status = batch_.run_transfer(file->path, file->size, [&](const auto& set_offset) -> Result<bool> {
+        FTA_TRY(download_file(session_.client, *file, get_local_path_(file->path), call_options_, set_offset));
+        return true;
+      });
+      if (status || status.error().code != ErrorCode::not_on_disk) return status;
+      const std::lock_guard lock(mutex_);
+      offline_paths_.push_back(file->path);
+      return {};
+    });
+  }
+
+  const Session& session_;
+  const RemoteTree& tree_;
+  const int job_count_;
+  const std::function<fs::path(const std::string&)> get_local_path_;
+  TransferBatch& batch_;
+  const client::CallOptions call_options_;
+  std::mutex mutex_;
+  std::vector<std::string> offline_paths_;
+};
+
+Status create_local_directory(const fs::path& directory) {
+  std::error_code error;
+  if (!directory.empty()) fs::create_directories(directory, error);
+  if (error)
+    return make_error(ErrorCode::invalid_argument, "create directory {}: {}", directory.string(), error.message());
+  return {};
+}
+
+}  // namespace
+
+Status get_files(const Session& session, const TransferOptions& options) {
+  const std::string root = FTA_TRY(normalize_path(options.path));
+  const catalog::Entry root_entry = FTA_TRY(session.client.get_entry(root));
+  if (root_entry.is_directory && !options.is_recursive) {
+    return make_error(ErrorCode::is_a_directory, "{} is a directory; -r downloads it", root);
+  }
+  fs::path local_root = options.local_path;
+  std::error_code ignored;
+  if (!root_entry.is_directory && (!local_root.has_filename() || fs::is_directory(local_root, ignored))) {
+    local_root /= fs::path(root).filename();
+  }
+  const auto get_local_path = [&](const std::string& path) {
+    return path == root ? local_root : local_root / path.substr(join_path(root, "").size());
+  };
+  const RemoteTree tree = FTA_TRY(list_tree(session.client, root, root_entry));
+  FTA_TRY(create_local_directory(local_root.parent_path()));
+  for (const std::string& directory : tree.directories) FTA_TRY(create_local_directory(get_local_path(directory)));
+
+  int64_t total_bytes = 0;
+  for (const RemoteFile& file : tree.files) total_bytes += file.size;
+  TransferBatch batch(session, tree.files.size(), total_bytes);
+  return batch.finish("Downloaded", TreeDownload(session, tree, options.job_count, get_local_path, batch).run());
+}
+
+}  // namespace fta::cli

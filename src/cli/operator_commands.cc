@@ -1,0 +1,267 @@
+// The arguments of the operator's commands. Most are one call of the admin API.
+#include <boost/algorithm/string/join.hpp>
+
+#include "auth/token_authority.h"
+#include "catalog/node_operations.h"
+#include "cli/command_set.h"
+#include "cli/reports.h"
+#include "cli/tape_dump.h"
+#include "cluster/cluster.h"
+
+namespace fta::cli {
+namespace {
+
+struct NodeRow {
+  std::string name;
+  Role role = Role::buffer;
+  std::string state;
+  std::string failure_domain;
+  std::optional<int64_t> used_bytes;
+  std::optional<int64_t> capacity_bytes;
+  std::string url;
+  FTA_FIELDS(NodeRow, name, role, state, failure_domain, used_bytes, capacity_bytes, url)
+};
+
+// Adds a command whose options are parsed into `operation`, and which prints its response with `print`.
+template <class Operation, class Printer>
+CLI::App& add_call(CommandSet& commands, CLI::App& parent, const char* name, const char* description,
+                   const Operation& operation, Printer print) {
+  return commands.add_command(parent, name, description, [&operation, print](const Session& session) -> Status {
+    const auto response = FTA_TRY(session.client.call_admin(operation));
+    session.print_outcome(to_json(response), print(response));
+    return {};
+  });
+}
+
+template <class Operation>
+CLI::App& add_listing(CommandSet& commands, CLI::App& parent, const char* name, const char* description,
+                      const Operation& operation) {
+  return commands.add_command(parent, name, description, [&operation](const Session& session) {
+    return session.print_rows(session.client.call_admin(operation));
+  });
+}
+
+// Adds a command that applies `operation` to the NAME arguments, and prints "2 NOUNs STATE".
+template <class Operation>
+CLI::App& add_change(CommandSet& commands, CLI::App& parent, const char* name, const char* description,
+                     Operation initial, const char* noun, const char* state) {
+  Operation& operation = commands.make_options<Operation>() = std::move(initial);
+  CLI::App& command = add_call(commands, parent, name, description, operation, [noun, state](catalog::ItemCount count) {
+    return fmt::format("{} {}", format_count(count.item_count, noun), state);
+  });
+  CLI::Option* names = command.add_option("NAME", operation.names);
+  if constexpr (requires { operation.selects_all; }) {
+    command.add_flag("--all", operation.selects_all, "Select all")->excludes(names);
+    command.parse_complete_callback([&operation] {
+      if (operation.names.empty() && !operation.selects_all) throw CLI::RequiredError("NAME or --all");
+    });
+  } else {
+    names->required();
+  }
+  return command;
+}
+
+void add_report_commands(CLI::App& app, CommandSet& commands) {
+  commands.add_command(app, "status", "Show the buffer, the tapes, the queues and the alarms", show_status);
+
+  auto& is_deep = commands.make_options<bool>();
+  commands
+      .add_command(app, "audit", "Compare disks, tapes and catalog",
+                   [&](const Session& session) { return run_audit(session, is_deep); })
+      .add_flag("--deep", is_deep, "Also read all data and verify its checksums");
+
+  auto& path = commands.make_options<std::string>();
+  commands
+      .add_command(app, "explain", "Show why a file is still waiting",
+                   [&](const Session& session) { return explain_file(session, path); })
+      .add_option("PATH", path)
+      ->required()
+      ->transform(make_path_normalizer());
+
+  auto& filter = commands.make_options<catalog::ListDeletes>();
+  CLI::App& deletes = add_listing(commands, app, "deletes", "Show who deleted what, from the newest", filter);
+  deletes.add_option("PATH", filter.path, "Only deletes that affect this path")->transform(make_path_normalizer());
+  deletes.add_option("--user", filter.user, "Only this user's");
+  deletes.add_option("--limit", filter.limit)->check(CLI::Range(1, 100'000))->capture_default_str();
+}
+
+void add_drive_commands(CLI::App& drive, CommandSet& commands) {
+  using catalog::SetDrivesUp;
+  add_listing(commands, drive, "ls", "List the drives", commands.make_options<catalog::ListDrives>());
+  add_change(commands, drive, "up", "Put drives in service", SetDrivesUp{.is_up = true}, "drive", "up");
+  add_change(commands, drive, "down", "Take drives out of service after their current file", SetDrivesUp{}, "drive",
+             "down");
+}
+
+Result<std::vector<catalog::TapeRow>> list_tapes(client::Client& client, catalog::DescribeTapes filter) {
+  std::vector<catalog::TapeRow> rows;
+  while (true) {
+    const auto page = FTA_TRY(client.call_admin(filter));
+    rows.insert(rows.end(), page.begin(), page.end());
+    if (std::ssize(page) < filter.limit) return rows;
+    filter.after_tape_id = page.back().tape_id;
+  }
+}
+
+void add_tape_commands(CLI::App& tape, CommandSet& commands) {
+  auto& filter = commands.make_options<catalog::DescribeTapes>();
+  CLI::App& list = commands.add_command(tape, "ls", "List tapes", [&](const Session& session) {
+    return session.print_rows(list_tapes(session.client, filter));
+  });
+  list.add_option("NAME", filter.names);
+  list.add_option("--library", filter.library, "Only this library's");
+  list.add_option("--pool", filter.pool, "Only this pool's");
+
+  auto& addition = commands.make_options<catalog::AddTapes>();
+  CLI::App& add = add_call(commands, tape, "add", "Add blank tapes to a library", addition, [](const auto& names) {
+    return fmt::format("Added {}: {} to {}", format_count(std::ssize(names), "tape"), names.front(), names.back());
+  });
+  add.add_option("--library", addition.library)->required();
+  add.add_option("--count", addition.tape_count)->required()->check(CLI::PositiveNumber);
+  add.add_option("--pool", addition.pool, "Default: the library's first pool. A new name creates a pool");
+  add.add_option("--capacity", addition.capacity_bytes, "Default: that of the library's last tape")
+      ->transform(make_unit_parser("capacity_bytes"));
+
+  using catalog::SetTapesDisabled;
+  add_change(commands, tape, "disable", "Stop mounting tapes", SetTapesDisabled{.is_disabled = true}, "tape",
+             "disabled");
+  add_change(commands, tape, "enable", "Mount tapes again", SetTapesDisabled{}, "tape", "enabled");
+  add_change(commands, tape, "repack", "Rewrite the live files of tapes, and reclaim them", catalog::RepackTapes{},
+             "tape", "repacking");
+
+  auto& options = commands.make_options<DumpOptions>();
+  CLI::App& dump = commands.add_local_command(tape, "dump", "List or extract a tape file, with no cluster running",
+                                              [&] { return mark_as_local(dump_tape(options, commands.is_json())); });
+  dump.add_option("TAPE_FILE", options.tape_file, "LIBRARY_DIRECTORY/NAME.tape")->required();
+  dump.add_option("PATH", options.paths, "Only these files and directories")->transform(make_path_normalizer());
+  dump.add_option("--extract", options.output_directory, "Write the files below this directory")->type_name("DIR");
+}
+
+void add_queue_commands(CLI::App& queue, CommandSet& commands) {
+  add_listing(commands, queue, "ls", "List the archive and recall queues",
+              commands.make_options<catalog::ListQueues>());
+  auto& filter = commands.make_options<catalog::ListStageRequests>();
+  add_listing(commands, queue, "requests", "List the stage requests with waiting or pinned files", filter)
+      .add_option("--user", filter.user, "Only this user's");
+
+  auto& request_ids = commands.make_options<std::vector<std::string>>();
+  const auto cancel_requests = [&](const Session& session) -> Status {
+    int64_t file_count = 0;
+    for (const std::string& request_id : request_ids) {
+      const catalog::DeleteStageRequest operation{.request_id = request_id};
+      for (int64_t removed_count = operation.limit; removed_count == operation.limit; file_count += removed_count) {
+        removed_count = FTA_TRY(session.client.call_admin(operation)).item_count;
+      }
+    }
+    session.print_outcome(json::object{{"file_count", file_count}},
+                          fmt::format("Cancelled {} with {}", format_count(std::ssize(request_ids), "request"),
+                                      format_count(file_count, "file")));
+    return {};
+  };
+  commands.add_command(queue, "cancel", "Cancel stage requests of any user, and drop their pins", cancel_requests)
+      .add_option("REQUEST_ID", request_ids)
+      ->required();
+}
+
+Result<std::vector<NodeRow>> list_nodes(client::Client& client) {
+  const catalog::NodeList list = FTA_TRY(client.call_admin(catalog::ListNodes{}));
+  std::vector<NodeRow> rows;
+  for (const catalog::NodeInfo& node : list.nodes) {
+    const char* state = !node.is_alive     ? "dead"
+                        : !node.is_ready   ? "starting"
+                        : node.is_draining ? (node.buffer.used_bytes > 0 ? "draining" : "drained")
+                        : node.incarnation == list.leader_incarnation ? "leader"
+                                                                      : "up";
+    NodeRow& row = rows.emplace_back(NodeRow{node.name, node.role, state, node.failure_domain, {}, {}, node.url});
+    if (node.role == Role::buffer)
+      std::tie(row.used_bytes, row.capacity_bytes) = std::pair(node.buffer.used_bytes, node.buffer.capacity_bytes);
+  }
+  std::ranges::sort(rows, {}, &NodeRow::name);
+  return rows;
+}
+
+void add_node_commands(CLI::App& node, CommandSet& commands) {
+  using catalog::SetNodesDraining;
+  commands.add_command(node, "ls", "List the nodes",
+                       [](const Session& session) { return session.print_rows(list_nodes(session.client)); });
+  add_change(commands, node, "drain", "Empty buffer nodes", SetNodesDraining{.is_draining = true}, "node", "draining");
+  add_change(commands, node, "undrain", "Use buffer nodes again", SetNodesDraining{}, "node", "in service");
+}
+
+void add_class_commands(CLI::App& group, CommandSet& commands) {
+  add_listing(commands, group, "ls", "List the storage classes", commands.make_options<catalog::ListStorageClasses>());
+
+  auto& definition = commands.make_options<catalog::DefineStorageClass>();
+  CLI::App& define = add_call(commands, group, "define", "Define a storage class", definition, [&](catalog::Empty) {
+    return fmt::format("Class {} has {}", definition.name, format_count(std::ssize(definition.pools), "tape copy"));
+  });
+  define.add_option("NAME", definition.name)->required();
+  define.add_option("POOL", definition.pools, "One pool for each tape copy")->required();
+
+  auto& setting = commands.make_options<catalog::SetDirectoryClass>();
+  CLI::App& set =
+      add_call(commands, group, "set", "Set the class of a directory's future files", setting, [&](catalog::Empty) {
+        return fmt::format(
+            "New files below {} get {}", setting.path,
+            setting.storage_class.empty() ? "the parent directory's class" : "class " + setting.storage_class);
+      });
+  set.add_option("PATH", setting.path)->required()->transform(make_path_normalizer());
+  set.add_option("NAME", setting.storage_class, "Omit it to inherit the class again");
+}
+
+void add_protection_commands(CLI::App& app, CommandSet& commands) {
+  auto& path = commands.make_options<std::string>();
+  const auto set_protected = [&path](const Session& session, bool is_protected) -> Status {
+    if (!path.empty()) FTA_TRY(session.client.call_admin(catalog::SetDirectoryProtected{path, is_protected}));
+    const auto paths = FTA_TRY(session.client.call_admin(catalog::ListProtectedDirectories{}));
+    session.print_outcome(to_json(paths), paths.empty() ? "No directory is protected"
+                                                        : "Protected: " + boost::join(paths, "\nProtected: "));
+    return {};
+  };
+  commands
+      .add_command(app, "protect", "Protect a directory against delete, replace and move",
+                   std::bind(set_protected, std::placeholders::_1, true))
+      .add_option("PATH", path, "Omit it to list the protected directories")
+      ->transform(make_path_normalizer());
+  commands
+      .add_command(app, "unprotect", "Remove a directory's protection",
+                   std::bind(set_protected, std::placeholders::_1, false))
+      .add_option("PATH", path)
+      ->required()
+      ->transform(make_path_normalizer());
+}
+
+void add_token_commands(CLI::App& token, CommandSet& commands) {
+  auto& claims = commands.make_options<auth::TokenClaims>() = {.lifetime_s = 86'400};
+  auto& scopes = commands.make_options<std::vector<std::string>>();
+  CLI::App& create = commands.add_local_command(
+      token, "create", "Print a token from the cluster's own issuer; needs --dir", [&]() -> Status {
+        const ClusterConfig config = FTA_TRY(mark_as_local(cluster::read_cluster_config(commands.get_directory())));
+        claims.scopes = boost::join(scopes, " ");
+        fmt::print("{}\n", FTA_TRY(FTA_TRY(mark_as_local(auth::TokenAuthority::load(config)))->create_token(claims)));
+        return {};
+      });
+  const auto check_scope = [](const std::string& scope) -> std::string {
+    const auto grants = auth::parse_scopes(scope);
+    if (!grants) return grants.error().message;
+    return grants->empty() ? scope + " is not one of storage.{read,create,modify,stage,poll}:/PATH and fta.admin" : "";
+  };
+  create.add_option("--subject", claims.subject, "The user's name")->required();
+  create.add_option("--scope", scopes, "Such as storage.read:/data or fta.admin")->required()->check(check_scope);
+  create.add_option("--lifetime", claims.lifetime_s, "Default: 1d")->transform(make_unit_parser("lifetime_s"));
+}
+
+}  // namespace
+
+void add_operator_commands(CLI::App& app, CommandSet& commands) {
+  add_report_commands(app, commands);
+  add_protection_commands(app, commands);
+  add_drive_commands(CommandSet::add_group(app, "drive", "List drives, and set them up or down"), commands);
+  add_tape_commands(CommandSet::add_group(app, "tape", "List, add, disable, repack and dump tapes"), commands);
+  add_queue_commands(CommandSet::add_group(app, "queue", "List queues, and cancel stage requests"), commands);
+  add_node_commands(CommandSet::add_group(app, "node", "List and drain nodes"), commands);
+  add_class_commands(CommandSet::add_group(app, "class", "List, define and set storage classes"), commands);
+  add_token_commands(CommandSet::add_group(app, "token", "Create tokens"), commands);
+}
+
+}  // namespace fta::cli

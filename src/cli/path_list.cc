@@ -1,0 +1,57 @@
+#include "cli/path_list.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+
+#include "cli/session.h"
+#include "common/path.h"
+
+namespace fta::cli {
+
+Result<std::vector<std::string>> parse_path_list(std::string_view text, std::string_view list_name) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::vector<std::string> paths;
+  for (int64_t line_number = 1; !text.empty(); ++line_number) {
+    std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+    text.remove_prefix(line.size());
+    text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<size_t>(text.size(), 1));
+    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+    line.remove_prefix(std::min(line.find_first_not_of(" \t"), line.size()));
+    if (line.empty() || line.starts_with('#')) continue;
+    auto path = normalize_path(line);
+    if (!path) {
+      return make_error(ErrorCode::invalid_argument,
+                        "{}, line {}: {}; expected one absolute path on each line, in UTF-8", list_name, line_number,
+                        path.error().message);
+    }
+    paths.push_back(std::move(*path));
+  }
+  return paths;
+}
+
+Result<std::vector<std::string>> read_path_list(const std::string& list_file) {
+  if (list_file.empty()) return {};
+  // A stream, because the list can be a pipe.
+  std::ifstream stream(list_file == "-" ? "/dev/stdin" : list_file, std::ios::binary);
+  std::string text;
+  for (std::array<char, 1 << 16> block; stream.read(block.data(), block.size()).gcount() > 0;) {
+    text.append(block.data(), stream.gcount());
+  }
+  if (!stream.eof()) return mark_as_local<std::vector<std::string>>(make_system_error("read", list_file));
+  auto paths = FTA_TRY(parse_path_list(text, list_file));
+  sort_and_deduplicate(paths);
+  return paths;
+}
+
+void sort_and_deduplicate(std::vector<std::string>& paths) {
+  std::sort(paths.begin(), paths.end());
+  paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
+}
+
+std::string join_path(std::string_view directory, std::string_view name) {
+  return fmt::format("{}/{}", directory == "/" ? "" : directory, name);
+}
+
+}  // namespace fta::cli

@@ -1,0 +1,27 @@
+// Archive paths from the command line and from list files.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace fta::cli {
+
+struct PathSelection {
+  std::vector<std::string> paths;  // Canonical.
+  std::string list_file;           // "-" is standard input.
+};
+
+// One path on each line, in UTF-8. Accepts any line ending, a byte order mark, blank lines, indentation and lines that
+// start with "#". Trailing spaces belong to the name. Returns the canonical paths, or an error that names the line.
+Result<std::vector<std::string>> parse_path_list(std::string_view text, std::string_view list_name);
+
+// Returns the paths in `list_file`, sorted and unique; none if it is "".
+Result<std::vector<std::string>> read_path_list(const std::string& list_file);
+
+void sort_and_deduplicate(std::vector<std::string>& paths);
+
+std::string join_path(std::string_view directory, std::string_view name);
+
+}  // namespace fta::cli

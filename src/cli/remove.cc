@@ -1,0 +1,127 @@
+#include <unistd.h>
+
+#include <iostream>
+#include <set>
+
+#include "cli/names.h"
+#include "cli/walk.h"
+
+namespace fta::cli {
+namespace {
+
+// Drops the paths that lie below another one, which are deleted with it.
+void remove_nested_paths(std::vector<std::string>& paths) {
+  const std::set<std::string, std::less<>> all_paths(paths.begin(), paths.end());
+  std::erase_if(paths, [&](std::string_view path) {
+    while (!(path = path.substr(0, path.rfind('/'))).empty()) {
+      if (all_paths.contains(path)) return true;
+    }
+    return false;
+  });
+}
+
+// Calls `visit` for the entry at each path that exists and that the options allow to delete, and reports the others.
+Status visit_entries(const Session& session, const std::vector<std::string>& paths, const RemoveOptions& options,
+                     Progress& progress,
+                     const std::function<Status(const std::string&, const catalog::Entry&)>& visit) {
+  return run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
+    const std::string& path = paths[index];
+    Status status = session.client.get_entry(path).and_then([&](const catalog::Entry& entry) -> Status {
+      if (!entry.is_directory || options.is_recursive) return visit(path, entry);
+      return make_error(ErrorCode::is_a_directory, "{} is a directory; -r deletes it with all its content", path);
+    });
+    if (status || status.error().is_retryable()) return status;
+    const bool is_missing = status.error().code == ErrorCode::not_found;
+    if (!is_missing || !options.ignores_missing) {
+      progress.add_failure(
+          path, is_missing ? Error{ErrorCode::not_found, fmt::format("\"{}\" does not exist", path)} : status.error());
+    }
+    return {};
+  });
+}
+
+// Returns the totals of the paths that can be deleted, and sets `outcome` to the failure of the others.
+Result<Usage> measure_paths(const Session& session, const std::vector<std::string>& paths, const RemoveOptions& options,
+                            Status& outcome) {
+  std::atomic<int64_t> file_count = 0;
+  std::atomic<int64_t> size = 0;
+  Progress progress(std::ssize(paths), 0);
+  FTA_TRY(visit_entries(
+      session, paths, options, progress, [&](const std::string& path, const catalog::Entry& entry) -> Status {
+        const Usage usage =
+            entry.is_directory ? FTA_TRY(measure_tree(session.client, path, 0))[path] : Usage{1, entry.size};
+        file_count += usage.file_count;
+        size += usage.size;
+        progress.add_files();
+        return {};
+      }));
+  outcome = progress.finish();
+  return Usage{file_count, size};
+}
+
+// Prints what would be deleted. Succeeds after a dry run, and if the user agrees.
+Status preview_removal(const Session& session, const std::vector<std::string>& paths, const RemoveOptions& options) {
+  Status outcome;
+  const Usage usage = FTA_TRY(measure_paths(session, paths, options, outcome));
+  const std::string description =
+      fmt::format("{} ({}) in {}", format_count(usage.file_count, "file"), format_bytes(usage.size),
+                  paths.size() == 1 ? escape_for_terminal(paths.front()) : format_count(std::ssize(paths), "path"));
+  if (options.is_dry_run) {
+    session.print_outcome(json::object{{"file_count", usage.file_count}, {"size", usage.size}},
+                          "Would delete " + description);
+    return outcome;
+  }
+  if (!outcome) return make_error(outcome.error().code, "nothing was deleted");
+  fmt::print(stderr, "Delete {}? This cannot be undone. [y/N] ", description);
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer == "y" || answer == "Y" || answer == "yes") return {};
+  return make_error(ErrorCode::cancelled, "nothing was deleted");
+}
+
+}  // namespace
+
+Status remove_entries(const Session& session, const RemoveOptions& options) {
+  std::vector<std::string> paths = FTA_TRY(read_path_list(options.list_file));
+  paths.insert(paths.end(), options.paths.begin(), options.paths.end());
+  sort_and_deduplicate(paths);
+  if (options.is_recursive) remove_nested_paths(paths);
+  if (options.is_dry_run) return preview_removal(session, paths, options);
+  if (options.is_recursive && !options.is_confirmed && isatty(STDIN_FILENO) != 0) {
+    FTA_TRY(preview_removal(session, paths, options));
+  }
+
+  Progress progress(std::ssize(paths), 0);
+  int64_t file_count = 0;
+  std::atomic<int64_t> directory_count = 0;
+  for (const auto part : client::split_paths(paths)) {
+    const client::DeleteOutcome outcome = FTA_TRY(session.client.delete_files(part).map_error([&](Error error) {
+      if (file_count > 0) error.message += fmt::format(" (after deleting {})", format_count(file_count, "file"));
+      return error;
+    }));
+    file_count += outcome.deleted_count;
+    if (options.is_recursive || !options.ignores_missing) {
+      FTA_TRY(visit_entries(session, outcome.not_found, options, progress,
+                            [&](const std::string& path, const catalog::Entry& entry) -> Status {
+                              if (!entry.is_directory)
+                                return make_error(ErrorCode::not_found, "{} was created after the delete", path);
+                              FTA_TRY(session.client.delete_entry(path, true));
+                              ++directory_count;
+                              return {};
+                            }));
+    }
+    progress.add_files(std::ssize(part));
+  }
+  Status outcome = progress.finish();
+  if (!outcome && file_count + directory_count == 0) return make_error(outcome.error().code, "nothing was deleted");
+  const std::string files = format_count(file_count, "file");
+  const std::string directories = format_count(directory_count, "directory");
+  session.print_outcome(
+      json::object{{"deleted_count", file_count}, {"deleted_directory_count", directory_count.load()}},
+      "Deleted " + (directory_count == 0 ? files
+                    : file_count == 0    ? directories
+                                         : files + " and " + directories));
+  return outcome;
+}
+
+}  // namespace fta::cli

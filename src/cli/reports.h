@@ -1,0 +1,15 @@
+// `fta status`, `audit` and `explain`.
+#pragma once
+
+#include "cli/session.h"
+
+namespace fta::cli {
+
+Status show_status(const Session& session);
+
+// Fails if there is a violation; otherwise with `unavailable` if a node could not be audited.
+Status run_audit(const Session& session, bool is_deep);
+
+Status explain_file(const Session& session, const std::string& path);
+
+}  // namespace fta::cli

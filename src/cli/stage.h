@@ -1,0 +1,28 @@
+// `fta stage` and `fta release`, and the wait for recalls that `fta get` shares.
+#pragma once
+
+#include "cli/path_list.h"
+#include "cli/session.h"
+
+namespace fta::cli {
+
+struct StageOptions : PathSelection {
+  std::string request_id;
+  std::optional<double> pin_lifetime_s;
+  bool returns_at_once = false;
+};
+
+Status stage_files(const Session& session, const StageOptions& options);
+Status release_files(const Session& session, const StageOptions& options);
+
+// Submits one request, or several if `paths` exceeds the server's limit, and appends their ids.
+Status submit_stage_requests(client::Client& client, const std::vector<std::string>& paths,
+                             std::optional<double> pin_lifetime_s, std::vector<std::string>& request_ids);
+
+using OnlineHandler = std::function<Status(const std::string& request_id, const std::vector<std::string>& paths)>;
+
+// Returns when every file has finished. Passes each to `on_online` once, or reports its failure to `progress`.
+Status wait_for_recalls(const Session& session, const std::vector<std::string>& request_ids, Progress& progress,
+                        const OnlineHandler& on_online);
+
+}  // namespace fta::cli

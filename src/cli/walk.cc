@@ -1,0 +1,101 @@
+#include "cli/walk.h"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "cli/path_list.h"
+#include "common/path.h"
+
+namespace fta::cli {
+namespace {
+
+using DirectoryVisitor = std::function<Status(const std::string& directory, std::vector<std::string>& subdirectories)>;
+
+// Visits one level at a time, on several threads. Skips a subdirectory that is deleted meanwhile.
+Status walk_directories(const std::string& root, const DirectoryVisitor& visit) {
+  for (std::vector<std::string> level{root}; !level.empty();) {
+    std::vector<std::vector<std::string>> children(level.size());
+    FTA_TRY(run_in_parallel(level.size(), kMetadataThreadCount, [&](size_t index) -> Status {
+      Status status = visit(level[index], children[index]);
+      return !status && status.error().code == ErrorCode::not_found && level[index] != root ? Status() : status;
+    }));
+    level.clear();
+    for (const auto& subdirectories : children) level.insert(level.end(), subdirectories.begin(), subdirectories.end());
+  }
+  return {};
+}
+
+RemoteFile make_remote_file(std::string path, const catalog::Entry& entry) {
+  return {std::move(path), entry.file_id, entry.size, entry.adler32, entry.locality};
+}
+
+}  // namespace
+
+Status run_in_parallel(size_t count, int thread_count, const std::function<Status(size_t)>& run) {
+  std::atomic<size_t> next_index = 0;
+  std::once_flag failure_flag;
+  Status outcome;
+  const auto work = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) {
+      const Status status = run(index);
+      if (status) continue;
+      next_index = count;
+      std::call_once(failure_flag, [&] { outcome = status; });
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < std::min<size_t>(count, thread_count)) threads.emplace_back(work);
+  work();
+  threads.clear();
+  return outcome;
+}
+
+Result<RemoteTree> list_tree(client::Client& client, const std::string& root, const catalog::Entry& root_entry) {
+  if (!root_entry.is_directory) return RemoteTree{.files = {make_remote_file(root, root_entry)}};
+  RemoteTree tree{.directories = {root}};
+  std::mutex mutex;
+  FTA_TRY(walk_directories(root, [&](const std::string& directory, std::vector<std::string>& subdirectories) {
+    return client.list_directory(directory, [&](const catalog::Entry& entry) -> Status {
+      std::string path = join_path(directory, entry.name);
+      // Downloads turn these names into local paths.
+      if (normalize_path(path) != path) return make_error(ErrorCode::internal, "the server listed the path {:?}", path);
+      const std::lock_guard lock(mutex);
+      if (entry.is_directory) {
+        subdirectories.push_back(tree.directories.emplace_back(std::move(path)));
+      } else {
+        tree.files.push_back(make_remote_file(std::move(path), entry));
+      }
+      return {};
+    });
+  }));
+  std::ranges::sort(tree.files, {}, &RemoteFile::path);
+  return tree;
+}
+
+Result<std::map<std::string, Usage>> measure_tree(client::Client& client, const std::string& root, int max_depth) {
+  std::map<std::string, Usage> totals;
+  std::mutex mutex;
+  const auto add_to_ancestors = [&](const std::string& directory, const catalog::UsagePage& page) {
+    const std::lock_guard lock(mutex);
+    size_t length = root.size();
+    for (int depth = 0; depth <= max_depth; ++depth, length = directory.find('/', length + 1)) {
+      Usage& total = totals[directory.substr(0, length)];
+      total = {total.file_count + page.file_count, total.size + page.size};
+      if (length >= directory.size()) break;
+    }
+  };
+  FTA_TRY(walk_directories(root, [&](const std::string& directory, std::vector<std::string>& subdirectories) -> Status {
+    catalog::UsagePage page;
+    do {
+      page = FTA_TRY(client.get_usage(directory, page.next_after_name));
+      add_to_ancestors(directory, page);
+      for (const std::string& name : page.directory_names) subdirectories.push_back(join_path(directory, name));
+    } while (!page.next_after_name.empty());
+    return {};
+  }));
+  return totals;
+}
+
+}  // namespace fta::cli

@@ -1,0 +1,40 @@
+// Parallel loops, and walks of the archive's directory tree.
+#pragma once
+
+#include <map>
+
+#include "client/client.h"
+
+namespace fta::cli {
+
+inline constexpr int kMetadataThreadCount = 16;
+
+// Calls `run` for each index below `count`, in ascending order of start. Starts no call after one has failed, and
+// returns the first error.
+Status run_in_parallel(size_t count, int thread_count, const std::function<Status(size_t index)>& run);
+
+struct RemoteFile {
+  std::string path;
+  FileId file_id;
+  int64_t size = 0;
+  uint32_t adler32 = 0;
+  catalog::Locality locality = catalog::Locality::none;
+};
+
+struct RemoteTree {
+  std::vector<std::string> directories;  // Empty if the root is a file.
+  std::vector<RemoteFile> files;         // Sorted by path.
+};
+
+// Lists `root`, a file or a directory with everything below it. Not a snapshot.
+Result<RemoteTree> list_tree(client::Client& client, const std::string& root, const catalog::Entry& root_entry);
+
+struct Usage {
+  int64_t file_count = 0;
+  int64_t size = 0;
+};
+
+// Returns the totals of `root`, and of each directory down to `max_depth` levels below it.
+Result<std::map<std::string, Usage>> measure_tree(client::Client& client, const std::string& root, int max_depth);
+
+}  // namespace fta::cli

@@ -1,0 +1,1 @@
+fta_add_module(client LIBRARIES fta_http)

@@ -1,0 +1,109 @@
+#include "client/transport.h"
+
+#include <cmath>
+#include <random>
+
+#include "common/clock.h"
+#include "common/random.h"
+
+namespace fta::client {
+namespace {
+
+constexpr int kMaxRedirectCount = 5;
+constexpr int kImmediateAttemptCount = 3;  // On different endpoints; made without backoff, even after the timeout.
+constexpr double kFirstBackoffS = 0.05;
+constexpr double kMaxBackoffS = 2;
+constexpr double kFirstQuickTimeoutS = 5;
+constexpr double kAvoidanceS = 2;
+
+double draw_fraction() {
+  thread_local std::minstd_rand generator(std::random_device{}());
+  return std::uniform_real_distribution<>()(generator);
+}
+
+double double_repeatedly(double first, int count, double limit) {
+  return std::min(std::ldexp(first, std::min(count, 20)), limit);
+}
+
+}  // namespace
+
+bool Attempt::follow_redirect(const http::Response& response) {
+  if (response.status != 307 || ++redirect_count > kMaxRedirectCount) return false;
+  request.url = response.headers.get("Location");
+  http::Headers headers;
+  for (const auto& [name, value] : request.headers) {
+    if (name != "Authorization") headers.add(name, value);
+  }
+  request.headers = std::move(headers);
+  return true;
+}
+
+Transport::Transport(ClientOptions options)
+    : options_(std::move(options)),
+      http_client_({.io_timeout_s = options_.attempt_timeout_s,
+                    .tls_ca_file = options_.ca_file,
+                    .max_idle_connections_per_host = 256}),
+      next_endpoint_index_(draw_fraction() * options_.endpoints.size()),
+      avoided_until_s_(options_.endpoints.size()) {
+  FTA_CHECK(!options_.endpoints.empty());
+}
+
+size_t Transport::select_endpoint(size_t first_index) const {
+  const size_t count = avoided_until_s_.size();
+  const double now_s = get_monotonic_s();
+  for (size_t index = first_index; index < first_index + count; ++index) {
+    if (avoided_until_s_[index % count] <= now_s) return index % count;
+  }
+  return first_index % count;
+}
+
+Status Transport::retry(http::ClientRequest request, CallKind kind, const CallOptions& options,
+                        const std::function<Status(Attempt&)>& run_attempt) {
+  request.stop = options.stop;
+  request.headers.set("Authorization", "Bearer " + (options.token.empty() ? options_.token : options.token));
+  if (kind == CallKind::mutation || kind == CallKind::long_mutation) {
+    request.headers.set("Idempotency-Key", generate_random_id());
+  }
+  const double timeout_s = options.timeout_s.value_or(options_.timeout_s);
+  const int immediate_count = timeout_s > 0 ? std::min<int>(kImmediateAttemptCount, options_.endpoints.size()) : 1;
+  double deadline_s = get_monotonic_s() + timeout_s;
+  size_t endpoint_index = next_endpoint_index_++;
+  for (int index = 0;; ++index) {
+    endpoint_index = select_endpoint(endpoint_index + 1);
+    Attempt attempt{.request = request, .index = index};
+    attempt.request.url.insert(0, options_.endpoints[endpoint_index]);
+    if (timeout_s > 0 && (kind == CallKind::quick || kind == CallKind::mutation)) {
+      attempt.request.io_timeout_s = double_repeatedly(kFirstQuickTimeoutS, index, options_.attempt_timeout_s);
+    }
+    const double started_at_s = get_monotonic_s();
+    Status status = run_attempt(attempt);
+    if (status) return status;
+
+    const Error& error = status.error();
+    const double now_s = get_monotonic_s();
+    const bool is_node_failure = error.code == ErrorCode::unavailable || error.code == ErrorCode::timeout;
+    // A node that cost a long wait is avoided for longer.
+    if (is_node_failure) avoided_until_s_[endpoint_index] = now_s + kAvoidanceS + std::min(now_s - started_at_s, 60.);
+    if (options.on_attempt_error && !options.on_attempt_error(error, index)) return status;
+    if (attempt.is_final || !error.is_retryable() || timeout_s <= 0) return status;
+    if (attempt.has_progressed) deadline_s = now_s + timeout_s;
+    if (index + 1 < immediate_count) continue;
+    if (now_s >= deadline_s) return status;
+    const double backoff_s = double_repeatedly(kFirstBackoffS, index + 1 - immediate_count, kMaxBackoffS);
+    if (!sleep_for(std::min(backoff_s * (0.5 + draw_fraction()), deadline_s - now_s), options.stop)) {
+      return make_error(ErrorCode::cancelled, "cancelled after: {}", error.message);
+    }
+  }
+}
+
+Result<http::Response> Transport::send(http::ClientRequest request, CallKind kind, const CallOptions& options) {
+  http::Response response;
+  FTA_TRY(retry(std::move(request), kind, options, [&](Attempt& attempt) -> Status {
+    response = FTA_TRY(http_client_.send(attempt.request));
+    if (!response.is_success()) return tl::unexpected(http::parse_problem_response(response));
+    return {};
+  }));
+  return response;
+}
+
+}  // namespace fta::client
