@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/namespace_operations.h"
+#include "catalog/node_operations.h"
 #include "common/result.h"
 
 namespace fta::node {
@@ -18,12 +19,17 @@ namespace fta::buffer {
 
 class LocalReplicas;
 class Peers;
+class ReplicaSink;
+class Upload;
+struct ReadRequest;
+struct SinkRequest;
 
 // A file as the catalog records it.
 struct FileRecord {
   FileId file_id;
   int64_t size = 0;
   uint32_t adler32 = 0;
+  FTA_FIELDS(FileRecord, file_id, size, adler32)
 };
 
 // The verified bytes of one range of a file. While it exists, the replica that it reads is not evicted. Not
@@ -70,9 +76,15 @@ class ReplicaClient {
   Result<std::unique_ptr<ReplicaWriter>> open_writer(const FileRecord& file, catalog::SpaceClass space_class,
                                                      const std::optional<std::string>& excluded_domain = {});
 
-  Peers& peers() { return *peers_; }
+  // See BufferNode.
+  Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
+  bool can_place_upload() const;
 
  private:
+  Result<std::unique_ptr<ReplicaReader>> open_replica(NodeId node_id, const ReadRequest& request);
+  Result<std::unique_ptr<ReplicaSink>> open_sink(const catalog::NodeInfo& node, const SinkRequest& request);
+  bool is_reachable(const catalog::NodeInfo& node) const;
+
   node::NodeContext& context_;
   LocalReplicas* const local_;
   std::unique_ptr<Peers> peers_;

@@ -1,0 +1,1 @@
+fta_add_module(buffer LIBRARIES fta_node TEST_LIBRARIES rapidcheck)

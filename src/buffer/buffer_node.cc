@@ -1,0 +1,132 @@
+#include "buffer/buffer_node.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+
+#include <numeric>
+
+#include "buffer/inventory.h"
+#include "buffer/repairer.h"
+#include "buffer/replica_routes.h"
+#include "buffer/state_follower.h"
+#include "common/fault_point.h"
+
+namespace fta::buffer {
+namespace {
+
+Status check_settings(const Settings& settings) {
+  const auto fractions = {settings.ingest_floor_fraction, settings.recall_floor_fraction,
+                          settings.repack_floor_fraction};
+  if (std::min(fractions) < 0 || std::accumulate(fractions.begin(), fractions.end(), 0.0) > 1 + 1e-9) {
+    return make_error(ErrorCode::invalid_argument,
+                      "ingest_floor_fraction, recall_floor_fraction and repack_floor_fraction must not be negative, "
+                      "and must sum to at most 1");
+  }
+  if (settings.scrub_rate_bytes_per_s <= 0 || settings.peer_timeout_s <= 0 || settings.notice_poll_interval_s <= 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "scrub_rate_bytes_per_s, peer_timeout_s and notice_poll_interval_s must be positive");
+  }
+  return {};
+}
+
+}  // namespace
+
+struct BufferNode::Parts {
+  explicit Parts(node::NodeContext& node_context)
+      : context(node_context),
+        local(context.node.data_directory, context.config.cluster_id, context.config.settings,
+              std::bind_front(&Parts::publish_replica, this)),
+        client(context, &local) {}
+
+  ~Parts() { context.membership.set_reporter(nullptr); }
+
+  Status publish_replica(ReplicaId replica_id, const FileRecord& file) {
+    FTA_FAULT_POINT("recall.before_publish");
+    FTA_TRY(call_until_decided(context, catalog::PublishReplica{context.membership.incarnation(), replica_id,
+                                                                file.file_id, file.size, file.adler32}));
+    FTA_FAULT_POINT("recall.after_publish");
+    return {};
+  }
+
+  void fill_report(catalog::NodeReport& report) {
+    report.buffer = local.table.get_report();
+    if (const Status status = local.get_disk_status(); !status) {
+      report.buffer.ingest_available_bytes = 0;
+      report.buffer.recall_available_bytes = 0;
+      report.buffer.repack_available_bytes = 0;
+      report.alarms.push_back("the buffer disk refuses writes: " + status.error().message);
+    }
+    visit_fields(local.counters, [&](const char* name, const auto& count) { report.counters[name] = count.load(); });
+    visit_fields(report.buffer, [&](const char* name, int64_t value) { set_gauge(name, value); });
+    set_gauge("replica_count", local.table.get_replica_count());
+    visit_fields(local.counters, [&](const char* name, const auto& count) {
+      prometheus::Counter& counter = event_totals.Add({{"event", name}});
+      counter.Increment(static_cast<double>(count) - counter.Value());
+    });
+  }
+
+  void set_gauge(const std::string& name, int64_t value) {
+    prometheus::Gauge*& gauge = gauges[name];
+    if (gauge == nullptr) {
+      gauge = &prometheus::BuildGauge()
+                   .Name("fta_buffer_node_" + name)
+                   .Help("See docs/buffer.md.")
+                   .Register(context.metrics)
+                   .Add({});
+    }
+    gauge->Set(static_cast<double>(value));
+  }
+
+  void add_routes() {
+    const Settings& settings = context.config.settings;
+    // A tape server reserves space before its drive has reached the file.
+    const double io_timeout_s = settings.idle_timeout_s + settings.mount_s + settings.full_locate_s;
+    context.add_route("PUT", kReplicaPath, auth::Permission::internal,
+                      [this, io_timeout_s](http::Exchange& exchange, const auth::Principal&) {
+                        exchange.set_io_timeout(io_timeout_s);
+                        return receive_replica(local, exchange);
+                      });
+    context.add_route(
+        "GET", kReplicaPath, auth::Permission::internal,
+        [this](http::Exchange& exchange, const auth::Principal&) { return send_replica(local, exchange); });
+    context.add_json_route<node::AuditRequest>(
+        node::kAuditPath, auth::Permission::internal,
+        [this](const node::AuditRequest& request) { return audit_replicas(context, local, request.is_deep); });
+  }
+
+  node::NodeContext& context;
+  prometheus::Family<prometheus::Counter>& event_totals = prometheus::BuildCounter()
+                                                              .Name("fta_buffer_node_events_total")
+                                                              .Help("See docs/buffer.md.")
+                                                              .Register(context.metrics);
+  std::map<std::string, prometheus::Gauge*> gauges;  // Of the heartbeat thread.
+  LocalReplicas local;
+  ReplicaClient client;
+  std::optional<StateFollower> follower;
+  std::optional<Repairer> repairer;
+};
+
+BufferNode::BufferNode(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+BufferNode::~BufferNode() = default;
+
+Result<std::unique_ptr<BufferNode>> BufferNode::start(node::NodeContext& context) {
+  FTA_TRY(check_settings(context.config.settings));
+  auto parts = std::make_unique<Parts>(context);
+  context.membership.set_reporter(std::bind_front(&Parts::fill_report, parts.get()));
+  FTA_TRY(reconcile_inventory(context, parts->local));
+  parts->follower.emplace(context, parts->local);
+  parts->repairer.emplace(context, parts->local, parts->client);
+  parts->add_routes();
+  return std::unique_ptr<BufferNode>(new BufferNode(std::move(parts)));
+}
+
+Result<std::unique_ptr<Upload>> BufferNode::open_upload(std::optional<int64_t> size) {
+  return parts_->client.open_upload(size);
+}
+
+bool BufferNode::can_place_upload() const { return parts_->client.can_place_upload(); }
+
+ReplicaClient& BufferNode::replica_client() { return parts_->client; }
+
+}  // namespace fta::buffer

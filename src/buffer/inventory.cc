@@ -1,0 +1,181 @@
+#include "buffer/inventory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "buffer/state_follower.h"
+#include "common/fault_point.h"
+
+namespace fta::buffer {
+namespace {
+
+using catalog::ReplicaRecord;
+
+constexpr size_t kBatchSize = 5000;
+constexpr size_t kMaxViolationCount = 10'000;
+
+// Calls `visit` with the catalog's state of each replica.
+Status resolve_replicas(node::NodeContext& context, std::span<const StoredReplica> replicas, bool aborts_uploads,
+                        const std::function<void(const StoredReplica&, ReplicaState)>& visit) {
+  while (!replicas.empty()) {
+    const auto batch = replicas.first(std::min(kBatchSize, replicas.size()));
+    catalog::ResolveReplicas operation{context.membership.incarnation(), {}, aborts_uploads};
+    for (const StoredReplica& replica : batch) operation.replicas.push_back(replica.key);
+    const std::vector<ReplicaState> states = FTA_TRY(context.catalog().call(operation));
+    for (size_t index = 0; index < batch.size(); ++index) visit(batch[index], states.at(index));
+    replicas = replicas.subspan(batch.size());
+  }
+  return {};
+}
+
+Status load_table(node::NodeContext& context, LocalReplicas& local) {
+  std::vector<StoredReplica> replicas;
+  for (int shard_index = 0; shard_index < ReplicaStore::kShardCount; ++shard_index) {
+    std::ranges::copy(FTA_TRY(local.store.list_shard(shard_index)), std::back_inserter(replicas));
+  }
+  std::ranges::sort(replicas, {}, &StoredReplica::modified_at_s);  // The initial eviction order.
+  return resolve_replicas(context, replicas, true, [&](const StoredReplica& replica, ReplicaState state) {
+    halt_if_unknown(context, replica.key.replica_id, state);
+    if (!local.table.find(replica.key.replica_id)) local.table.insert(replica.key, replica.size, state);
+  });
+}
+
+Status report_missing_replicas(node::NodeContext& context, LocalReplicas& local,
+                               const std::vector<ReplicaRecord>& records) {
+  catalog::ReportLostReplicas report{context.membership.incarnation()};
+  for (const ReplicaRecord& record : records) {
+    const std::optional<ReplicaInfo> info = local.table.find(record.replica_id);
+    if (!info || info->size != record.size) report.replicas.push_back({record.replica_id, record.file_id});
+  }
+  if (report.replicas.empty()) return {};
+  spdlog::error("{} recorded replicas are missing or have the wrong length, the first with file_id={}",
+                report.replicas.size(), report.replicas.front().file_id);
+  FTA_TRY(call_until_decided(context, report));
+  for (const ReplicaKey& key : report.replicas) local.table.mark_lost(key.replica_id);
+  local.counters.lost_replica_count += std::ssize(report.replicas);
+  return {};
+}
+
+class Audit {
+ public:
+  Audit(node::NodeContext& context, LocalReplicas& local, bool is_deep)
+      : context_(context), local_(local), is_deep_(is_deep) {}
+
+  Result<node::AuditReport> run() {
+    FTA_TRY(visit_recorded_replicas(context_, std::bind_front(&Audit::check_records, this)));
+    std::vector<StoredReplica> files;
+    for (int shard_index = 0; shard_index < ReplicaStore::kShardCount; ++shard_index) {
+      std::ranges::copy(FTA_TRY(local_.store.list_shard(shard_index)), std::back_inserter(files));
+      if (files.size() >= kBatchSize) FTA_TRY(check_files(std::exchange(files, {})));
+    }
+    FTA_TRY(check_files(files));
+    return report_;
+  }
+
+ private:
+  Status check_replica(const ReplicaRecord& record) {
+    if (!local_.table.find(record.replica_id)) return make_error(ErrorCode::not_found, "the replica is missing");
+    ReplicaFileReader file = FTA_TRY(local_.open_file(record.replica_id, get_file_record(record)));
+    return is_deep_ ? file.verify([](int64_t) { return Status(); }) : Status();
+  }
+
+  // A replica that is recorded both before and after a failed check was not evicted meanwhile: ids are never reused.
+  Status check_records(const std::vector<ReplicaRecord>& records) {
+    std::vector<StoredReplica> suspects;
+    std::map<ReplicaId, std::pair<ReplicaRecord, Error>> failures;
+    for (const ReplicaRecord& record : records) {
+      ++report_.checked_count;
+      if (const Status status = check_replica(record); !status) {
+        suspects.push_back({{record.replica_id, record.file_id}});
+        failures[record.replica_id] = {record, status.error()};
+      }
+    }
+    return resolve_replicas(context_, suspects, false, [&](const StoredReplica& suspect, ReplicaState state) {
+      if (state == ReplicaState::removed) return;
+      const auto& [record, error] = failures.at(suspect.key.replica_id);
+      std::error_code ignored;
+      const bool exists = std::filesystem::exists(local_.store.get_path(suspect.key), ignored);
+      add_violation(exists ? "corrupt_replica" : "missing_replica", suspect.key, error.message);
+      local_.add_suspect(record);
+    });
+  }
+
+  // A removal reaches the table as a notice, so a file is an orphan only if the table still disagrees after those.
+  Status check_files(const std::vector<StoredReplica>& files) {
+    std::vector<ReplicaKey> suspects;
+    FTA_TRY(resolve_replicas(context_, files, false, [&](const StoredReplica& file, ReplicaState state) {
+      const std::optional<ReplicaInfo> info = local_.table.find(file.key.replica_id);
+      if (info && info->state == ReplicaState::uploading) return;  // Its publish can be pending.
+      if (state == ReplicaState::removed || state == ReplicaState::unknown) suspects.push_back(file.key);
+    }));
+    if (suspects.empty()) return {};
+    if (!local_.poll_trigger.wait_for_notices(context_.config.settings.catalog_wait_s)) {
+      return make_error(ErrorCode::unavailable, "node {} is behind its replica notices", context_.node.name);
+    }
+    std::erase_if(suspects, [&](const ReplicaKey& key) { return !is_orphan(key); });
+    if (suspects.empty()) return {};
+    // A replica that was published after the first answer is recorded now; one reported lost is about to be removed.
+    std::vector<StoredReplica> orphans;
+    orphans.reserve(suspects.size());
+    for (const ReplicaKey& key : suspects) orphans.push_back({key});
+    return resolve_replicas(context_, orphans, false, [&](const StoredReplica& file, ReplicaState state) {
+      if ((state == ReplicaState::removed || state == ReplicaState::unknown) && is_orphan(file.key)) {
+        add_violation("orphan_replica", file.key, "the catalog does not record it, and no unlink is pending");
+      }
+    });
+  }
+
+  bool is_orphan(const ReplicaKey& key) const {
+    const std::optional<ReplicaInfo> info = local_.table.find(key.replica_id);
+    if (info) return info->state != ReplicaState::removed && !info->is_claimed;
+    std::error_code ignored;
+    return std::filesystem::exists(local_.store.get_path(key), ignored);
+  }
+
+  void add_violation(const char* kind, const ReplicaKey& key, const std::string& detail) {
+    if (report_.violations.size() == kMaxViolationCount) return;
+    report_.violations.push_back(
+        {kind, fmt::format("replica {} of file {} on {}", key.replica_id, key.file_id, context_.node.name), detail});
+  }
+
+  node::NodeContext& context_;
+  LocalReplicas& local_;
+  const bool is_deep_;
+  node::AuditReport report_;
+};
+
+}  // namespace
+
+Status visit_recorded_replicas(node::NodeContext& context,
+                               const std::function<Status(const std::vector<ReplicaRecord>&)>& visit) {
+  catalog::ListReplicas page{.node_id = context.membership.node_id()};
+  while (true) {
+    const std::vector<ReplicaRecord> records = FTA_TRY(context.catalog().call(page));
+    FTA_TRY(visit(records));
+    if (std::ssize(records) < page.limit) return {};
+    page.after_replica_id = records.back().replica_id;
+  }
+}
+
+Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local) {
+  FTA_TRY(local.store.initialize());
+  while (true) {
+    const Status status = load_table(context, local).and_then([&] {
+      return visit_recorded_replicas(
+          context, [&](const auto& records) { return report_missing_replicas(context, local, records); });
+    });
+    if (status) break;
+    if (status.error().code != ErrorCode::unavailable) return status;
+    spdlog::warn("retrying the inventory after: {}", status.error().message);
+    sleep_for(0.1);
+  }
+  FTA_FAULT_POINT("inventory.before_ready");
+  FTA_TRY(call_until_decided(context, catalog::MarkNodeReady{context.membership.incarnation()}));
+  spdlog::info("the inventory of {} replicas is reconciled", local.table.get_replica_count());
+  return {};
+}
+
+Result<node::AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep) {
+  return Audit(context, local, is_deep).run();
+}
+
+}  // namespace fta::buffer

@@ -1,0 +1,202 @@
+#include "buffer/local_replicas.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/fault_point.h"
+
+namespace fta::buffer {
+namespace {
+
+constexpr size_t kMaxSuspectCount = 100'000;  // The scrubber finds the others again.
+constexpr double kNoticeWaitS = 0.25;
+
+SpaceLedger make_ledger(const Settings& settings) {
+  const auto get_floor_bytes = [&](double fraction) {
+    return static_cast<int64_t>(fraction * static_cast<double>(settings.buffer_capacity_bytes));
+  };
+  return {settings.buffer_capacity_bytes,
+          {get_floor_bytes(settings.ingest_floor_fraction), get_floor_bytes(settings.recall_floor_fraction),
+           get_floor_bytes(settings.repack_floor_fraction)}};
+}
+
+}  // namespace
+
+// Before it refuses, applies the notices that the catalog already holds: they can make replicas evictable.
+template <class Reserve>
+Status LocalReplicas::reserve_with_current_states(Reserve reserve) {
+  Status status = reserve();
+  if (!status && status.error().code == ErrorCode::buffer_full) {
+    poll_trigger.wait_for_notices(kNoticeWaitS);
+    status = reserve();
+    if (!status) ++counters.refused_reservation_count;
+  }
+  if (table.needs_eviction()) poll_trigger.request_poll();
+  return status;
+}
+
+class LocalReplicas::Sink final : public ReplicaSink {
+ public:
+  Sink(LocalReplicas& local, const SinkRequest& request)
+      : local_(local), request_(request), file_(new ReplicaFileWriter(local.store.create_file(request.key))) {}
+
+  ~Sink() override {
+    file_.reset();
+    if (!is_complete_) local_.table.erase(get_id());
+  }
+
+  Status write(std::string_view data) override {
+    const int64_t size = file_->get_record().size + std::ssize(data);
+    if (size > request_.size.value_or(size)) return reject_size(size);
+    FTA_TRY(local_.reserve_with_current_states([&] { return local_.table.extend_reservation(get_id(), size); }));
+    FTA_TRY(local_.table.allocate(get_id(), std::ssize(data), local_.catalog_wait_s_));
+    local_.counters.buffer_written_bytes += std::ssize(data);
+    return local_.record_disk_status(file_->write(data));
+  }
+
+  Result<FileRecord> finish() override {
+    const int64_t size = file_->get_record().size;
+    if (size == 0 || size != request_.size.value_or(size)) return reject_size(size);
+    FTA_FAULT_POINT(request_.adler32 ? "recall.before_replica_sync" : "write.before_replica_sync");
+    FTA_TRY(local_.record_disk_status(file_->finish()));
+    const Status status = local_.record_disk_status(local_.store.sync_name(get_id())).and_then([&] {
+      FTA_FAULT_POINT(request_.adler32 ? "recall.after_replica_sync" : "write.after_replica_sync");
+      return check_checksum();
+    });
+    local_.table.mark_complete(get_id());
+    is_complete_ = true;
+    // The reference keeps the cleanup of stale uploads away until the outcome of the publish is known.
+    const Status outcome = status && request_.adler32 ? local_.publisher_(get_id(), file_->get_record()) : status;
+    if (!status || (!outcome && outcome.error().code == ErrorCode::digest_mismatch)) {
+      local_.table.set_state(get_id(), ReplicaState::removed);
+    }
+    local_.table.release_reference(get_id());
+    FTA_TRY(outcome);
+    return file_->get_record();
+  }
+
+ private:
+  ReplicaId get_id() const { return request_.key.replica_id; }
+
+  tl::unexpected<Error> reject_size(int64_t size) const {
+    return make_error(request_.adler32 ? ErrorCode::digest_mismatch : ErrorCode::invalid_argument,
+                      "received {} bytes of file {}, expected {}", size, request_.key.file_id,
+                      request_.size ? std::to_string(*request_.size) : "at least 1");
+  }
+
+  Status check_checksum() const {
+    const uint32_t adler32 = file_->get_record().adler32;
+    if (adler32 == request_.adler32.value_or(adler32)) return {};
+    return make_error(ErrorCode::digest_mismatch, "file {} has Adler-32 {:08x}, expected {:08x}", request_.key.file_id,
+                      adler32, *request_.adler32);
+  }
+
+  LocalReplicas& local_;
+  const SinkRequest request_;
+  std::unique_ptr<ReplicaFileWriter> file_;
+  bool is_complete_ = false;
+};
+
+// Owns a reference.
+class LocalReplicas::Reader final : public ReplicaReader {
+ public:
+  Reader(LocalReplicas& local, const ReadRequest& request) : local_(local), request_(request) {}
+
+  ~Reader() override {
+    file_.reset();
+    local_.table.release_reference(request_.replica_id);
+  }
+
+  Status open() {
+    file_ = FTA_TRY(local_.open_file(request_.replica_id, request_.file).or_else([&](const Error&) { suspect(); }));
+    return file_->set_range(request_.offset, request_.length);
+  }
+
+  Result<std::string_view> read() override {
+    const std::string_view part = FTA_TRY(file_->read().or_else([&](const Error&) { suspect(); }));
+    local_.counters.buffer_read_bytes += std::ssize(part);
+    return part;
+  }
+
+ private:
+  void suspect() {
+    local_.add_suspect({request_.replica_id, request_.file.file_id, request_.file.size, request_.file.adler32});
+  }
+
+  LocalReplicas& local_;
+  const ReadRequest request_;
+  std::optional<ReplicaFileReader> file_;
+};
+
+LocalReplicas::LocalReplicas(const std::filesystem::path& data_directory, const std::string& cluster_id,
+                             const Settings& settings, Publisher publisher)
+    : store(data_directory, cluster_id),
+      table(make_ledger(settings)),
+      catalog_wait_s_(settings.catalog_wait_s),
+      publisher_(std::move(publisher)) {}
+
+Result<std::unique_ptr<ReplicaSink>> LocalReplicas::open_sink(const SinkRequest& request) {
+  const int64_t size = request.size.value_or(1);
+  if (size <= 0 || request.key.replica_id.value <= 0 || request.key.file_id.value <= 0) {
+    return make_error(ErrorCode::invalid_argument, "size, replica_id and file_id of a replica must be positive");
+  }
+  FTA_TRY(get_disk_status());
+  FTA_TRY(reserve_with_current_states([&] { return table.reserve(request.key, request.space_class, size); }));
+  return std::make_unique<Sink>(*this, request);
+}
+
+Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_reader(const ReadRequest& request) {
+  const ReplicaKey key = FTA_TRY(table.acquire_reference(request.replica_id, catalog_wait_s_));
+  auto reader = std::make_unique<Reader>(*this, request);
+  if (key.file_id != request.file.file_id) {
+    return make_error(ErrorCode::invalid_argument, "replica {} is not of file {}", key.replica_id,
+                      request.file.file_id);
+  }
+  FTA_FAULT_POINT("read.after_reference");
+  FTA_TRY(reader->open());
+  return reader;
+}
+
+Result<ReplicaFileReader> LocalReplicas::open_file(ReplicaId replica_id, const FileRecord& file) const {
+  Result<ReplicaFileReader> reader = store.open_file({replica_id, file.file_id});
+  if (!reader && reader.error().code == ErrorCode::not_found) {
+    return make_error(ErrorCode::corrupt, "the file of replica {} of file {} is missing", replica_id, file.file_id);
+  }
+  if (reader && (reader->record().size != file.size || reader->record().adler32 != file.adler32)) {
+    return make_error(ErrorCode::corrupt, "replica {} does not have the size and Adler-32 of file {}", replica_id,
+                      file.file_id);
+  }
+  return reader;
+}
+
+void LocalReplicas::add_suspect(const catalog::ReplicaRecord& replica) {
+  const std::lock_guard lock(mutex_);
+  if (suspects_.size() < kMaxSuspectCount) suspects_.emplace(replica.replica_id, replica);
+}
+
+std::optional<catalog::ReplicaRecord> LocalReplicas::take_suspect() {
+  const std::lock_guard lock(mutex_);
+  if (suspects_.empty()) return std::nullopt;
+  return suspects_.extract(suspects_.begin()).mapped();
+}
+
+Status LocalReplicas::get_disk_status() const {
+  const std::lock_guard lock(mutex_);
+  return disk_status_;
+}
+
+Status LocalReplicas::record_disk_status(Status status) {
+  if (status) return status;
+  if (status.error().code != ErrorCode::buffer_full) status.error().code = ErrorCode::io_error;
+  const std::lock_guard lock(mutex_);
+  if (disk_status_) spdlog::error("refusing new replicas: {}", status.error().message);
+  return disk_status_ = status;
+}
+
+void LocalReplicas::probe_disk() {
+  if (get_disk_status() || !record_disk_status(store.probe_disk())) return;
+  spdlog::info("the disk accepts writes again");
+  const std::lock_guard lock(mutex_);
+  disk_status_ = {};
+}
+
+}  // namespace fta::buffer

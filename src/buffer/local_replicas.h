@@ -1,0 +1,78 @@
+// Reads and writes of this node's own replicas: the store and the table, kept consistent.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "buffer/poll_trigger.h"
+#include "buffer/replica_sink.h"
+#include "buffer/replica_store.h"
+#include "buffer/replica_table.h"
+#include "common/config.h"
+
+namespace fta::buffer {
+
+// Totals since the process started.
+struct BufferCounters {
+  std::atomic<int64_t> buffer_written_bytes = 0;
+  std::atomic<int64_t> buffer_read_bytes = 0;
+  std::atomic<int64_t> refused_reservation_count = 0;
+  std::atomic<int64_t> evicted_replica_count = 0;
+  std::atomic<int64_t> copied_replica_count = 0;
+  std::atomic<int64_t> lost_replica_count = 0;
+  std::atomic<int64_t> scrubbed_bytes = 0;
+  FTA_FIELDS(BufferCounters, buffer_written_bytes, buffer_read_bytes, refused_reservation_count, evicted_replica_count,
+             copied_replica_count, lost_replica_count, scrubbed_bytes)
+};
+
+// Thread-safe. Must outlive its sinks and readers.
+class LocalReplicas {
+ public:
+  // Records a synced replica in the catalog, and returns once the outcome is known.
+  using Publisher = std::function<Status(ReplicaId, const FileRecord&)>;
+
+  LocalReplicas(const std::filesystem::path& data_directory, const std::string& cluster_id, const Settings& settings,
+                Publisher publisher);
+
+  // Reserves the space. Errors: buffer_full, too_large, and io_error while the disk is failing.
+  Result<std::unique_ptr<ReplicaSink>> open_sink(const SinkRequest& request);
+
+  // A replica that fails a read becomes a suspect. Errors: not_on_disk, corrupt, io_error, timeout.
+  Result<std::unique_ptr<ReplicaReader>> open_reader(const ReadRequest& request);
+
+  // Opens a replica without a reference, and checks its footer against `file`.
+  Result<ReplicaFileReader> open_file(ReplicaId replica_id, const FileRecord& file) const;
+
+  // Suspects are replicas that await the repairer's verdict.
+  void add_suspect(const catalog::ReplicaRecord& replica);
+  std::optional<catalog::ReplicaRecord> take_suspect();
+
+  // The error of a failed write refuses new reservations until probe_disk succeeds.
+  Status get_disk_status() const;
+  void probe_disk();
+
+  ReplicaStore store;
+  ReplicaTable table;
+  PollTrigger poll_trigger;
+  BufferCounters counters;
+
+ private:
+  class Sink;
+  class Reader;
+
+  template <class Reserve>
+  Status reserve_with_current_states(Reserve reserve);
+  Status record_disk_status(Status status);
+
+  const double catalog_wait_s_;
+  const Publisher publisher_;
+  mutable std::mutex mutex_;
+  Status disk_status_;
+  std::map<ReplicaId, catalog::ReplicaRecord> suspects_;
+};
+
+inline FileRecord get_file_record(const catalog::ReplicaRecord& replica) {
+  return {replica.file_id, replica.size, replica.adler32};
+}
+
+}  // namespace fta::buffer

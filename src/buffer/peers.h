@@ -1,0 +1,46 @@
+// Streams to other buffer nodes, and the detection of nodes that have stopped answering.
+#pragma once
+
+#include <future>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "buffer/replica_sink.h"
+#include "http/client.h"
+
+namespace fta::buffer {
+
+// A healthy node can block a stream for a catalog failover, so I/O timeouts are long. Instead, a node that blocks a
+// stream is probed. If it does not answer, its streams are cancelled and it is unreachable until it answers again.
+// Thread-safe; must outlive its streams.
+class Peers {
+ public:
+  // `probe_options` are those of `client`, without a token.
+  Peers(const http::Client& client, http::ClientOptions probe_options, double probe_timeout_s);
+
+  // `url` is a node's URL. Returns once the node has reserved the space.
+  Result<std::unique_ptr<ReplicaSink>> open_sink(const std::string& url, const SinkRequest& request);
+  Result<std::unique_ptr<ReplicaReader>> open_reader(const std::string& url, const ReadRequest& request);
+
+  bool is_reachable(const std::string& url) const;
+
+ private:
+  class Connection;
+  class Sink;
+  class Reader;
+
+  void probe_nodes();
+  void mark_unreachable(const std::string& url, const Error& error);
+
+  const http::Client& client_;
+  const http::Client probe_client_;
+  mutable std::mutex mutex_;
+  std::set<Connection*> connections_;
+  std::set<std::string> unreachable_urls_;
+  std::map<std::string, std::future<Result<http::Response>>> probes_;  // Of the prober thread.
+  std::jthread prober_;
+};
+
+}  // namespace fta::buffer

@@ -1,0 +1,36 @@
+// Chooses the nodes for new replicas. No I/O of its own.
+#pragma once
+
+#include <functional>
+#include <random>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "catalog/node_operations.h"
+
+namespace fta::buffer {
+
+struct PlacementRequest {
+  catalog::SpaceClass space_class = catalog::SpaceClass::ingest;
+  int64_t size = 0;
+  int replica_count = 1;
+  NodeId local_node_id;
+  std::set<std::string> excluded_domains;
+};
+
+inline bool accepts_replicas(const catalog::NodeInfo& node) {
+  return node.role == Role::buffer && node.is_alive && node.is_ready && !node.is_draining;
+}
+
+// Orders the nodes that accept replicas: the local one unless it is much fuller than the others, then those that report
+// room at random, weighted by available bytes per active stream, then the rest, whose reports may be out of date.
+std::vector<const catalog::NodeInfo*> rank_nodes(std::span<const catalog::NodeInfo> nodes,
+                                                 const PlacementRequest& request, std::mt19937_64& random);
+
+// Calls `reserve` on nodes in distinct failure domains until it has succeeded replica_count times. Errors: too_large if
+// too few nodes could ever hold the file, else buffer_full if space is what is missing, else too_few_nodes.
+Status place_replicas(std::span<const catalog::NodeInfo> nodes, PlacementRequest request,
+                      const std::function<Status(const catalog::NodeInfo&)>& reserve);
+
+}  // namespace fta::buffer

@@ -1,0 +1,157 @@
+#include "buffer/repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "buffer/inventory.h"
+#include "common/fault_point.h"
+
+namespace fta::buffer {
+namespace {
+
+using catalog::ReplicaRecord;
+
+constexpr int kCopyThreadCount = 8;
+constexpr double kRetryDelayS = 0.5;
+constexpr double kQuarantineLifetimeS = 7 * 86'400;
+constexpr int kQuarantineCapacityDivisor = 50;
+
+// Passes each part that `reader` returns to `consume`.
+template <class Consumer>
+Status read_all(ReplicaReader& reader, Consumer consume) {
+  while (true) {
+    const std::string_view part = FTA_TRY(reader.read());
+    if (part.empty()) return {};
+    FTA_TRY(consume(part));
+  }
+}
+
+}  // namespace
+
+Repairer::Repairer(node::NodeContext& context, LocalReplicas& local, ReplicaClient& client)
+    : context_(context), local_(local), client_(client) {
+  for (int index = 0; index < kCopyThreadCount; ++index) {
+    threads_.emplace_back(std::bind_front(&Repairer::serve_copy_requests, this));
+  }
+  threads_.push_back(run_periodically(0.1, std::bind_front(&Repairer::check_suspects, this)));
+  threads_.push_back(run_periodically(0.1, [this](const std::stop_token&) { local_.probe_disk(); }));
+  threads_.push_back(run_periodically(0, std::bind_front(&Repairer::scrub_replicas, this)));
+  threads_.push_back(run_periodically(5, [this](const std::stop_token&) { trim_quarantine(); }));
+}
+
+void Repairer::serve_copy_requests(const std::stop_token& stop) {
+  ErrorCode logged_code = ErrorCode::internal;
+  while (const std::optional<ReplicaId> replica_id = local_.table.take_copy_request(stop)) {
+    const Status status = copy_replica(*replica_id);
+    if (status) {
+      logged_code = ErrorCode::internal;
+      continue;
+    }
+    if (std::exchange(logged_code, status.error().code) != status.error().code) {
+      spdlog::warn("retrying the copy of replica {} after: {}", *replica_id, status.error().message);
+    }
+    sleep_for(kRetryDelayS, stop);
+    local_.table.repeat_copy_request(*replica_id);
+  }
+}
+
+Status Repairer::copy_replica(ReplicaId replica_id) {
+  const std::optional<ReplicaInfo> info = local_.table.find(replica_id);
+  if (!info) return {};
+  const Result<catalog::Entry> entry = context_.catalog().call(catalog::LookUpEntry{.file_id = info->key.file_id});
+  if (!entry) return entry.error().code == ErrorCode::not_found ? Status() : tl::unexpected(entry.error());
+  if (entry->replicas.size() > 1) return {};  // Another copy, or a node's return, has overtaken the notice.
+  const FileRecord file{entry->file_id, entry->size, entry->adler32};
+  const auto reader = FTA_TRY(client_.open_reader(file, {{replica_id, context_.membership.node_id()}}, 0, file.size));
+  const auto writer = FTA_TRY(client_.open_writer(file, info->space_class, context_.node.failure_domain));
+  FTA_TRY(read_all(*reader, [&](std::string_view part) { return writer->write(part); }));
+  FTA_TRY(writer->finish());
+  ++local_.counters.copied_replica_count;
+  return {};
+}
+
+void Repairer::check_suspects(const std::stop_token& stop) {
+  std::vector<ReplicaRecord> undecided;
+  while (const std::optional<ReplicaRecord> replica = local_.take_suspect()) {
+    if (const Status status = check_suspect(*replica, stop); !status) {
+      if (stop.stop_requested()) return;
+      if (undecided.empty())
+        spdlog::error("file_id={} retrying a repair: {}", replica->file_id, status.error().message);
+      undecided.push_back(*replica);
+    }
+  }
+  for (const ReplicaRecord& replica : undecided) local_.add_suspect(replica);
+  if (!undecided.empty()) sleep_for(2 * kRetryDelayS, stop);
+}
+
+Status Repairer::check_suspect(const ReplicaRecord& replica, const std::stop_token& stop) {
+  Status verdict = verify_replica(replica, INFINITY, stop);
+  // An I/O error can be transient, so it never costs a file its last copy.
+  if (!verdict && verdict.error().code == ErrorCode::io_error) {
+    FTA_TRY(check_other_copy(replica));
+    verdict = verify_replica(replica, INFINITY, stop);
+  }
+  if (verdict || verdict.error().code == ErrorCode::cancelled) return {};
+  spdlog::error("file_id={} quarantining replica {}: {}", replica.file_id, replica.replica_id, verdict.error().message);
+  FTA_FAULT_POINT("repair.before_report");
+  FTA_TRY(context_.catalog().call(
+      catalog::ReportLostReplicas{context_.membership.incarnation(), {{replica.replica_id, replica.file_id}}}));
+  local_.table.mark_lost(replica.replica_id);
+  ++local_.counters.lost_replica_count;
+  return {};
+}
+
+// Succeeds if the file is deleted, has a healthy tape copy, or can be read in full from another node.
+Status Repairer::check_other_copy(const ReplicaRecord& replica) {
+  auto entry = context_.catalog().call(catalog::LookUpEntry{.file_id = replica.file_id, .include_tape_copies = true});
+  if (!entry) return entry.error().code == ErrorCode::not_found ? Status() : tl::unexpected(entry.error());
+  if (std::ranges::any_of(entry->tape_copies, &catalog::TapeCopy::is_healthy)) return {};
+  std::erase_if(entry->replicas, [&](const auto& location) { return location.replica_id == replica.replica_id; });
+  const auto reader = FTA_TRY(client_.open_reader(get_file_record(replica), entry->replicas, 0, replica.size));
+  return read_all(*reader, [](std::string_view) { return Status(); });
+}
+
+// Takes no reference, so that it neither blocks an eviction nor counts as a use. Fails with `cancelled` if the replica
+// is removed meanwhile.
+Status Repairer::verify_replica(const ReplicaRecord& replica, double rate_bytes_per_s, const std::stop_token& stop) {
+  const auto check_removal = [&]() -> Status {
+    const std::optional<ReplicaInfo> info = local_.table.find(replica.replica_id);
+    if (info && info->state != ReplicaState::removed && !stop.stop_requested()) return {};
+    return make_error(ErrorCode::cancelled, "replica {} has been removed", replica.replica_id);
+  };
+  FTA_TRY(check_removal());
+  const Status status = local_.open_file(replica.replica_id, get_file_record(replica)).and_then([&](auto file) {
+    return file.verify([&](int64_t byte_count) {
+      local_.counters.scrubbed_bytes += byte_count;
+      // A short block costs a seek like a full one.
+      if (std::isfinite(rate_bytes_per_s)) sleep_for(kBlockBytes / rate_bytes_per_s, stop);
+      return check_removal();
+    });
+  });
+  FTA_TRY(check_removal());
+  return status;
+}
+
+void Repairer::scrub_replicas(const std::stop_token& stop) {
+  const Settings& settings = context_.config.settings;
+  if (!sleep_for(std::max(settings.scrub_pause_s, 0.1), stop)) return;
+  const Status status = visit_recorded_replicas(context_, [&](const std::vector<ReplicaRecord>& replicas) -> Status {
+    for (const ReplicaRecord& replica : replicas) {
+      const Status verdict = verify_replica(replica, static_cast<double>(settings.scrub_rate_bytes_per_s), stop);
+      if (stop.stop_requested()) return make_error(ErrorCode::cancelled, "the node is stopping");
+      if (!verdict && verdict.error().code != ErrorCode::cancelled) local_.add_suspect(replica);
+    }
+    return {};
+  });
+  if (!status && !stop.stop_requested()) spdlog::warn("the scrub restarts after: {}", status.error().message);
+}
+
+void Repairer::trim_quarantine() {
+  const int64_t max_bytes = context_.config.settings.buffer_capacity_bytes / kQuarantineCapacityDivisor;
+  if (const Status status = local_.store.trim_quarantine(max_bytes, kQuarantineLifetimeS); !status) {
+    spdlog::error("retrying to trim the quarantine after: {}", status.error().message);
+  }
+}
+
+}  // namespace fta::buffer

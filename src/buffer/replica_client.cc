@@ -1,0 +1,185 @@
+#include "buffer/replica_client.h"
+
+#include <algorithm>
+
+#include "buffer/failover_reader.h"
+#include "buffer/local_replicas.h"
+#include "buffer/peers.h"
+#include "buffer/placement.h"
+#include "buffer/upload.h"
+#include "node/context.h"
+
+namespace fta::buffer {
+namespace {
+
+using catalog::NodeInfo;
+using catalog::ReplicaLocation;
+
+constexpr int kUploadReplicaCount = 2;
+
+const NodeInfo* find_node(const catalog::NodeList& list, NodeId node_id) {
+  const auto found = std::ranges::find(list.nodes, node_id, &NodeInfo::node_id);
+  return found == list.nodes.end() ? nullptr : &*found;
+}
+
+// Fans one stream out to its sinks, and checks its length first, so that a wrong one is not taken for a node's failure.
+class SinkGroup {
+ public:
+  SinkGroup(std::optional<int64_t> size, ErrorCode size_error) : declared_size_(size), size_error_(size_error) {}
+
+  // The local sink goes last: the others then work while it does.
+  void add_sink(std::unique_ptr<ReplicaSink> sink, bool is_local) {
+    sinks_.insert(is_local ? sinks_.end() : sinks_.begin(), std::move(sink));
+  }
+
+  Status write(std::string_view data) {
+    if (data.empty()) return {};
+    size_ += std::ssize(data);
+    if (size_ > declared_size_.value_or(size_)) return reject_size();
+    for (const auto& sink : sinks_) FTA_TRY(sink->write(data));
+    return {};
+  }
+
+  Result<FileRecord> finish() {
+    if (size_ == 0 || size_ != declared_size_.value_or(size_)) return reject_size();
+    for (const auto& sink : sinks_) FTA_TRY(sink->end_input());
+    const FileRecord record = FTA_TRY(sinks_.back()->finish());
+    for (size_t index = 0; index + 1 < sinks_.size(); ++index) {
+      const FileRecord other = FTA_TRY(sinks_[index]->finish());
+      if (other.size != record.size || other.adler32 != record.adler32) {
+        return make_error(ErrorCode::corrupt, "the replicas of file {} differ in size or Adler-32", record.file_id);
+      }
+    }
+    return record;
+  }
+
+ private:
+  tl::unexpected<Error> reject_size() const {
+    return make_error(size_error_, "received {} bytes, expected {}", size_, declared_size_.value_or(1));
+  }
+
+  const std::optional<int64_t> declared_size_;
+  const ErrorCode size_error_;
+  int64_t size_ = 0;
+  std::vector<std::unique_ptr<ReplicaSink>> sinks_;
+};
+
+struct ReplicatedUpload final : Upload {
+  ReplicatedUpload(FileId file_id, std::optional<int64_t> size)
+      : id(file_id), sinks(size, ErrorCode::invalid_argument) {}
+
+  FileId file_id() const override { return id; }
+  const std::vector<ReplicaLocation>& replicas() const override { return locations; }
+  Status write(std::string_view data) override { return sinks.write(data); }
+  Result<FileRecord> finish() override { return sinks.finish(); }
+
+  const FileId id;
+  std::vector<ReplicaLocation> locations;
+  SinkGroup sinks;
+};
+
+struct PublishingWriter final : ReplicaWriter {
+  explicit PublishingWriter(int64_t size) : sinks(size, ErrorCode::digest_mismatch) {}
+
+  Status write(std::string_view data) override { return sinks.write(data); }
+  Status finish() override {
+    FTA_TRY(sinks.finish());
+    return {};
+  }
+
+  SinkGroup sinks;
+};
+
+}  // namespace
+
+ReplicaClient::ReplicaClient(node::NodeContext& context, LocalReplicas* local)
+    : context_(context),
+      local_(local),
+      peers_(std::make_unique<Peers>(context.client, node::make_client_options(context.config),
+                                     context.config.settings.peer_timeout_s)) {}
+
+ReplicaClient::~ReplicaClient() = default;
+
+Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_reader(const FileRecord& file,
+                                                                  const std::vector<ReplicaLocation>& replicas,
+                                                                  int64_t offset, int64_t length) {
+  FTA_CHECK(offset >= 0 && length >= 0 && length <= file.size - offset);
+  const auto nodes = context_.membership.get_nodes();
+  // The local replica, then one in this failure domain. Rotating by reader spreads the load of the others.
+  std::vector<ReplicaLocation> ranking = replicas;
+  const auto rotation = static_cast<size_t>(file.file_id.value + context_.membership.node_id().value);
+  if (!ranking.empty()) std::ranges::rotate(ranking, ranking.begin() + rotation % ranking.size());
+  std::vector<std::pair<int, ReplicaLocation>> costs;
+  for (const ReplicaLocation& replica : ranking) {
+    const NodeInfo* node = find_node(*nodes, replica.node_id);
+    const int cost = replica.node_id == context_.membership.node_id()       ? 0
+                     : node == nullptr || !is_reachable(*node)              ? 3
+                     : node->failure_domain == context_.node.failure_domain ? 1
+                                                                            : 2;
+    costs.emplace_back(cost, replica);
+  }
+  std::ranges::stable_sort(costs, {}, [](const auto& pair) { return pair.first; });
+  std::ranges::transform(costs, ranking.begin(), [](const auto& pair) { return pair.second; });
+
+  auto reader =
+      std::make_unique<FailoverReader>(ReadRequest{.file = file, .offset = offset, .length = length},
+                                       std::move(ranking), std::bind_front(&ReplicaClient::open_replica, this));
+  FTA_TRY(reader->open());
+  return reader;
+}
+
+Result<std::unique_ptr<ReplicaWriter>> ReplicaClient::open_writer(const FileRecord& file,
+                                                                  catalog::SpaceClass space_class,
+                                                                  const std::optional<std::string>& excluded_domain) {
+  PlacementRequest placement{.space_class = space_class, .size = file.size};
+  if (excluded_domain) placement.excluded_domains.insert(*excluded_domain);
+  auto writer = std::make_unique<PublishingWriter>(file.size);
+  FTA_TRY(place_replicas(context_.membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
+    const ReplicaKey key{context_.membership.ids().generate<ReplicaId>(), file.file_id};
+    writer->sinks.add_sink(FTA_TRY(open_sink(node, {key, space_class, file.size, file.adler32})), false);
+    return {};
+  }));
+  return writer;
+}
+
+Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t> size) {
+  if (size.value_or(1) <= 0) return make_error(ErrorCode::invalid_argument, "size {} is not positive", *size);
+  catalog::Membership& membership = context_.membership;
+  const PlacementRequest placement{
+      .size = size.value_or(1), .replica_count = kUploadReplicaCount, .local_node_id = membership.node_id()};
+  auto upload = std::make_unique<ReplicatedUpload>(membership.ids().generate<FileId>(), size);
+  FTA_TRY(place_replicas(membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
+    const ReplicaKey key{membership.ids().generate<ReplicaId>(), upload->id};
+    upload->sinks.add_sink(FTA_TRY(open_sink(node, {.key = key, .size = size})), node.node_id == membership.node_id());
+    upload->locations.push_back({key.replica_id, node.node_id});
+    return {};
+  }));
+  return upload;
+}
+
+bool ReplicaClient::can_place_upload() const {
+  const auto nodes = context_.membership.get_nodes();
+  std::set<std::string_view> domains;
+  for (const NodeInfo& node : nodes->nodes) {
+    if (accepts_replicas(node) && is_reachable(node)) domains.insert(node.failure_domain);
+  }
+  return domains.size() >= kUploadReplicaCount;
+}
+
+Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_replica(NodeId node_id, const ReadRequest& request) {
+  if (local_ != nullptr && node_id == context_.membership.node_id()) return local_->open_reader(request);
+  const auto nodes = context_.membership.get_nodes();
+  const NodeInfo* node = find_node(*nodes, node_id);
+  if (node == nullptr) return make_error(ErrorCode::unavailable, "buffer node {} is not known yet", node_id);
+  return peers_->open_reader(node->url, request);
+}
+
+Result<std::unique_ptr<ReplicaSink>> ReplicaClient::open_sink(const NodeInfo& node, const SinkRequest& request) {
+  if (local_ != nullptr && node.node_id == context_.membership.node_id()) return local_->open_sink(request);
+  if (!is_reachable(node)) return make_error(ErrorCode::unavailable, "it does not answer");
+  return peers_->open_sink(node.url, request);
+}
+
+bool ReplicaClient::is_reachable(const NodeInfo& node) const { return peers_->is_reachable(node.url); }
+
+}  // namespace fta::buffer

@@ -1,0 +1,82 @@
+// The on-disk format of one replica: see docs/replica-format.md.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "buffer/replica_client.h"
+#include "catalog/replica_operations.h"
+#include "common/checksum.h"
+#include "common/file.h"
+
+namespace fta::buffer {
+
+using catalog::ReplicaKey;
+
+inline constexpr int64_t kBlockBytes = 256 << 10;
+inline constexpr int64_t kBlockPayloadBytes = kBlockBytes - 4;
+inline constexpr int64_t kFooterBytes = 76;
+
+// The length on disk of a replica with `size` bytes of payload, and the inverse (0 if no size has that length).
+int64_t get_stored_length(int64_t size);
+int64_t get_payload_size(int64_t stored_length);
+
+// Writes a replica sequentially. A replica of more than one block has the suffix kPartialSuffix until it is complete.
+// Destruction before finish() has succeeded unlinks it.
+class ReplicaFileWriter {
+ public:
+  static constexpr std::string_view kPartialSuffix = ".partial";
+
+  ReplicaFileWriter(std::filesystem::path path, std::string_view cluster_id, ReplicaKey key);
+  ~ReplicaFileWriter();
+
+  Status write(std::string_view data);
+
+  // Syncs the content. The caller syncs the directory.
+  Status finish();
+
+  FileRecord get_record() const { return {key_.file_id, size_, adler32_}; }
+
+ private:
+  void seal_block();
+  Status write_block(const std::filesystem::path& path_if_new);
+  Status start_writeback();
+
+  const std::filesystem::path path_;
+  const std::string_view cluster_id_;
+  const ReplicaKey key_;
+  File file_;
+  std::filesystem::path unfinished_path_;
+  std::string block_;
+  int64_t size_ = 0;
+  int64_t stored_length_ = 0;
+  uint32_t adler32_ = kInitialAdler32;
+};
+
+// Reads a range, verifying each block. Errors: not_found, corrupt and io_error.
+class ReplicaFileReader final : public ReplicaReader {
+ public:
+  // Checks the footer against `cluster_id`, `key` and the file's length. The range is the whole replica.
+  static Result<ReplicaFileReader> open(const std::filesystem::path& path, std::string_view cluster_id, ReplicaKey key);
+
+  Status set_range(int64_t offset, int64_t length);
+  Result<std::string_view> read() override;
+
+  // Reads the whole replica from the device, not from the page cache, and also checks its Adler-32. `on_progress`
+  // gets the size of each block, and can fail the call.
+  Status verify(const std::function<Status(int64_t)>& on_progress);
+
+  const FileRecord& record() const { return record_; }
+
+ private:
+  File file_;
+  ReplicaId replica_id_;
+  FileRecord record_;
+  std::unique_ptr<char[]> block_;
+  int64_t offset_ = 0;
+  int64_t end_offset_ = 0;
+};
+
+}  // namespace fta::buffer

@@ -1,0 +1,161 @@
+#include "buffer/replica_store.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+
+#include "common/clock.h"
+
+namespace fta::buffer {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxQuarantinedFileCount = 10'000;
+
+// Consecutive ids share a directory, so that concurrent uploads share its fsync.
+int get_shard_index(ReplicaId replica_id) {
+  const auto value = static_cast<uint64_t>(replica_id.value);
+  return static_cast<int>(((value >> 10) + (value >> IdGenerator::kCounterBits)) % ReplicaStore::kShardCount);
+}
+
+std::string format_name(ReplicaKey key) { return fmt::format("{}-{}", key.file_id, key.replica_id); }
+
+std::optional<ReplicaKey> parse_name(std::string_view name) {
+  ReplicaKey key;
+  const char* separator = std::from_chars(name.begin(), name.end(), key.file_id.value).ptr;
+  if (separator != name.end()) std::from_chars(separator + 1, name.end(), key.replica_id.value);
+  return format_name(key) == name ? std::optional(key) : std::nullopt;
+}
+
+Result<std::vector<fs::path>> list_directory(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  if (error) return make_error(ErrorCode::io_error, "list {}: {}", directory.native(), error.message());
+  return paths;
+}
+
+// Returns nothing if `path` has been unlinked.
+Result<std::optional<struct stat>> get_attributes(const fs::path& path) {
+  struct stat attributes {};
+  if (::stat(path.c_str(), &attributes) == 0) return attributes;
+  if (errno == ENOENT) return std::nullopt;
+  return make_system_error("stat", path.native());
+}
+
+}  // namespace
+
+ReplicaStore::ReplicaStore(fs::path data_directory, std::string cluster_id)
+    : directory_(data_directory / "replicas"),
+      quarantine_directory_(std::move(data_directory) / "quarantine"),
+      cluster_id_(std::move(cluster_id)) {}
+
+Status ReplicaStore::initialize() {
+  FTA_TRY(create_synced_directories(directory_));
+  FTA_TRY(create_synced_directories(quarantine_directory_));
+  const fs::path label_path = directory_ / "label";
+  const std::string expected_label = fmt::format("fta replica store 1 cluster {}\n", cluster_id_);
+  const Result<std::string> label = read_file(label_path);
+  if (!label && label.error().code == ErrorCode::not_found) {
+    FTA_TRY(replace_file(label_path, expected_label));
+  } else if (FTA_TRY(label) != expected_label) {
+    return make_error(ErrorCode::halted, "{} is not a version 1 store of cluster {}", label_path.native(), cluster_id_);
+  }
+  for (int shard_index = 0; shard_index < kShardCount; ++shard_index) {
+    const fs::path shard = get_shard_directory(shard_index);
+    if (::mkdir(shard.c_str(), 0755) != 0 && errno != EEXIST) return make_system_error("create", shard.native());
+    for (const fs::path& path : FTA_TRY(list_directory(shard))) {
+      if (path.native().ends_with(ReplicaFileWriter::kPartialSuffix)) FTA_TRY(remove_file(path));
+    }
+  }
+  return sync_directory(directory_);
+}
+
+fs::path ReplicaStore::get_shard_directory(int shard_index) const {
+  return directory_ / fmt::format("{:02x}", shard_index);
+}
+
+fs::path ReplicaStore::get_path(ReplicaKey key) const {
+  return get_shard_directory(get_shard_index(key.replica_id)) / format_name(key);
+}
+
+Result<ReplicaFileReader> ReplicaStore::open_file(ReplicaKey key) const {
+  return ReplicaFileReader::open(get_path(key), cluster_id_, key);
+}
+
+Status ReplicaStore::sync_name(ReplicaId replica_id) { return sync_shard(get_shard_index(replica_id)); }
+
+Status ReplicaStore::sync_shard(int shard_index) {
+  Shard& shard = shards_[shard_index];
+  const int64_t request_number = ++shard.request_count;
+  const std::lock_guard lock(shard.mutex);
+  if (shard.synced_request_count >= request_number) return {};
+  const int64_t request_count = shard.request_count;
+  FTA_TRY(sync_directory(get_shard_directory(shard_index)));
+  shard.synced_request_count = request_count;
+  return {};
+}
+
+Status ReplicaStore::remove_files(std::span<const ReplicaKey> keys) {
+  std::set<int> shard_indexes;
+  for (const ReplicaKey& key : keys) {
+    FTA_TRY(remove_file(get_path(key)));
+    shard_indexes.insert(get_shard_index(key.replica_id));
+  }
+  for (const int shard_index : shard_indexes) FTA_TRY(sync_shard(shard_index));
+  return {};
+}
+
+Status ReplicaStore::quarantine_file(ReplicaKey key) {
+  const Status status = rename_file(get_path(key), quarantine_directory_ / format_name(key));
+  if (!status) return status.error().code == ErrorCode::not_found ? Status() : status;
+  FTA_TRY(sync_directory(quarantine_directory_));
+  return sync_name(key.replica_id);
+}
+
+Status ReplicaStore::trim_quarantine(int64_t max_bytes, double max_age_s) {
+  std::vector<std::tuple<double, int64_t, fs::path>> files;
+  for (const fs::path& path : FTA_TRY(list_directory(quarantine_directory_))) {
+    if (const auto attributes = FTA_TRY(get_attributes(path))) {
+      const timespec& renamed_at = attributes->st_ctim;
+      files.emplace_back(get_unix_time_s() - renamed_at.tv_sec - renamed_at.tv_nsec * 1e-9, attributes->st_size, path);
+    }
+  }
+  std::sort(files.begin(), files.end());
+  int64_t total_bytes = 0;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const auto& [age_s, length, path] = files[index];
+    total_bytes += length;
+    if (age_s > max_age_s || (index > 0 && total_bytes > max_bytes) || index >= kMaxQuarantinedFileCount) {
+      FTA_TRY(remove_file(path));
+    }
+  }
+  return {};
+}
+
+Result<std::vector<StoredReplica>> ReplicaStore::list_shard(int shard_index) const {
+  std::vector<StoredReplica> replicas;
+  for (const fs::path& path : FTA_TRY(list_directory(get_shard_directory(shard_index)))) {
+    const std::optional<ReplicaKey> key = parse_name(path.filename().native());
+    if (!key || get_shard_index(key->replica_id) != shard_index) continue;
+    if (const auto attributes = FTA_TRY(get_attributes(path))) {
+      replicas.push_back({*key, get_payload_size(attributes->st_size), attributes->st_mtime});
+    }
+  }
+  return replicas;
+}
+
+Status ReplicaStore::probe_disk() const {
+  const File file = FTA_TRY(File::open(directory_ / "probe", O_WRONLY | O_CREAT));
+  FTA_TRY(remove_file(file.path()));
+  FTA_TRY(file.write_at(0, std::string(kBlockBytes, '\xff')));
+  return file.sync();
+}
+
+}  // namespace fta::buffer

@@ -1,0 +1,68 @@
+// The directories that hold one node's replica files. It keeps no index: see ReplicaTable.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "buffer/replica_file.h"
+
+namespace fta::buffer {
+
+struct StoredReplica {
+  ReplicaKey key;
+  int64_t size = 0;  // Of the payload; 0 if the file's length is invalid.
+  int64_t modified_at_s = 0;
+};
+
+// Thread-safe.
+class ReplicaStore {
+ public:
+  static constexpr int kShardCount = 256;
+
+  ReplicaStore(std::filesystem::path data_directory, std::string cluster_id);
+
+  // Creates the directories and unlinks partial files. Fails with `halted` if the replicas are another cluster's (R7).
+  Status initialize();
+
+  std::filesystem::path get_path(ReplicaKey key) const;
+  ReplicaFileWriter create_file(ReplicaKey key) const { return {get_path(key), cluster_id_, key}; }
+  Result<ReplicaFileReader> open_file(ReplicaKey key) const;
+
+  // Makes earlier changes of the replica's name durable. Concurrent calls share one fsync.
+  Status sync_name(ReplicaId replica_id);
+
+  // Unlinks durably. Absent replicas are not an error.
+  Status remove_files(std::span<const ReplicaKey> keys);
+
+  // Moves a replica, if it exists, to the quarantine directory.
+  Status quarantine_file(ReplicaKey key);
+
+  // Unlinks quarantined files older than `max_age_s`, and the oldest others beyond `max_bytes` except for the newest.
+  Status trim_quarantine(int64_t max_bytes, double max_age_s);
+
+  // The complete replica files of one shard.
+  Result<std::vector<StoredReplica>> list_shard(int shard_index) const;
+
+  // Writes, syncs and unlinks one block, to test the disk.
+  Status probe_disk() const;
+
+ private:
+  struct Shard {
+    std::atomic<int64_t> request_count = 0;
+    std::mutex mutex;
+    int64_t synced_request_count = 0;
+  };
+
+  std::filesystem::path get_shard_directory(int shard_index) const;
+  Status sync_shard(int shard_index);
+
+  const std::filesystem::path directory_;
+  const std::filesystem::path quarantine_directory_;
+  const std::string cluster_id_;
+  std::array<Shard, kShardCount> shards_;
+};
+
+}  // namespace fta::buffer

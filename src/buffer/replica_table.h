@@ -1,0 +1,119 @@
+// The in-memory index of one node's replicas: their states, references, eviction order and space. No I/O.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <unordered_map>
+#include <vector>
+
+#include "buffer/space_ledger.h"
+#include "catalog/node_operations.h"
+#include "catalog/replica_operations.h"
+
+namespace fta::buffer {
+
+using catalog::ReplicaKey;
+using catalog::ReplicaState;
+
+inline bool is_evictable(ReplicaState state) {
+  return state == ReplicaState::cached || state == ReplicaState::spare || state == ReplicaState::eviction_requested;
+}
+
+struct ReplicaInfo {
+  ReplicaKey key;
+  int64_t size = 0;        // Reserved; final once the replica is complete.
+  int64_t used_bytes = 0;  // Written.
+  ReplicaState state = ReplicaState::uploading;
+  SpaceClass space_class = SpaceClass::ingest;  // Charged while the replica is needed or referenced.
+  int reference_count = 0;                      // Readers, or its writer.
+  bool is_complete = false;
+  bool is_claimed = false;  // By claim_evictions or claim_removed.
+  bool needs_copy = false;
+  bool is_lost = false;  // Removed because it is corrupt: quarantine it.
+};
+
+// Thread-safe. `removed` is a final state, and a replica leaves the table only when it has left the disk.
+class ReplicaTable {
+ public:
+  explicit ReplicaTable(const SpaceLedger& ledger) : ledger_(ledger) {}
+
+  // Adds a replica that was found on the disk.
+  void insert(ReplicaKey key, int64_t size, ReplicaState state);
+
+  // Adds an incomplete replica, with a reference for its writer. Errors: those of SpaceLedger::reserve.
+  Status reserve(ReplicaKey key, SpaceClass space_class, int64_t size);
+  // Grows the reservation of an incomplete replica to at least `size`. Fails with `fenced` if it has been removed.
+  Status extend_reservation(ReplicaId replica_id, int64_t size);
+  // Counts `byte_count` reserved bytes as written, once eviction has made room for them.
+  Status allocate(ReplicaId replica_id, int64_t byte_count, double timeout_s);
+  void mark_complete(ReplicaId replica_id);
+
+  // Keeps a complete replica on the disk until release_reference. Waits for the outcome of its eviction, if one is in
+  // progress. Errors: not_on_disk, timeout.
+  Result<ReplicaKey> acquire_reference(ReplicaId replica_id, double timeout_s);
+  void release_reference(ReplicaId replica_id);
+
+  // Applies the catalog's answer. Returns false if the replica is absent.
+  bool set_state(ReplicaId replica_id, ReplicaState state, std::optional<bool> needs_copy = {});
+  // Removes a replica whose record ReportLostReplicas has removed.
+  void mark_lost(ReplicaId replica_id);
+  // Precondition: the replica is incomplete or claimed by claim_removed, and not on the disk.
+  void erase(ReplicaId replica_id);
+
+  // True if the headroom is used up.
+  bool needs_eviction() const;
+  // Claims up to `limit` unreferenced replicas: those that a user asked to evict, then spare and least recently used
+  // ones until the headroom is restored and `extra_bytes` more are free. They admit no reader until cancel_claim.
+  std::vector<ReplicaKey> claim_evictions(int64_t extra_bytes, size_t limit);
+  // Waits for unreferenced removed replicas, and claims up to `limit`. Returns none if `stop` is requested.
+  std::vector<ReplicaInfo> claim_removed(size_t limit, const std::stop_token& stop);
+  void cancel_claim(ReplicaId replica_id);
+
+  // Up to `limit` replicas that have been complete, idle and `uploading` for `timeout_s`.
+  std::vector<ReplicaKey> list_stale_uploads(double timeout_s, size_t limit) const;
+  // Waits for a replica whose needs_copy has been set. Returns nothing if `stop` is requested.
+  std::optional<ReplicaId> take_copy_request(const std::stop_token& stop);
+  void repeat_copy_request(ReplicaId replica_id);
+
+  std::optional<ReplicaInfo> find(ReplicaId replica_id) const;
+  catalog::BufferReport get_report() const;
+  int64_t get_replica_count() const;
+
+ private:
+  struct Entry : ReplicaInfo, boost::intrusive::list_base_hook<> {
+    double queued_at_s = 0;
+    bool has_copy_request = false;  // It is in copy_requests_.
+  };
+  using Queue = boost::intrusive::list<Entry, boost::intrusive::constant_time_size<false>>;
+
+  // The functions below require mutex_.
+  Entry& add_entry(const ReplicaInfo& info);
+  template <class Mutation>
+  void update(Entry& entry, Mutation mutate);
+  Queue* get_queue(const ReplicaInfo& info);
+  void count_replica(const ReplicaInfo& info, int sign);
+  void request_copy(Entry& entry);
+  int64_t get_headroom_bytes() const { return ledger_.capacity_bytes() / 100; }
+  int64_t get_unclaimed_free_bytes() const;
+
+  mutable std::mutex mutex_;
+  std::condition_variable space_changed_;
+  std::condition_variable claim_ended_;
+  std::condition_variable_any replica_removed_;
+  std::condition_variable_any copy_requested_;
+  SpaceLedger ledger_;
+  std::unordered_map<ReplicaId, Entry> entries_;
+  // The unreferenced, unclaimed replicas in each state, oldest first.
+  Queue uploading_, eviction_requested_, spare_, cached_, removed_;
+  std::deque<ReplicaId> copy_requests_;
+  int64_t used_bytes_ = 0;
+  int64_t evictable_bytes_ = 0;  // Not held, and not removed.
+  int64_t removed_bytes_ = 0;    // Not held, and removed.
+  int64_t reference_count_ = 0;
+};
+
+}  // namespace fta::buffer

@@ -1,0 +1,78 @@
+#include "buffer/space_ledger.h"
+
+#include <algorithm>
+
+namespace fta::buffer {
+
+SpaceLedger::SpaceLedger(int64_t capacity_bytes, const std::array<int64_t, kClassCount>& floor_bytes)
+    : capacity_bytes_(capacity_bytes) {
+  for (int index = 0; index < kClassCount; ++index) accounts_[index].floor_bytes = floor_bytes[index];
+}
+
+Status SpaceLedger::reserve(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes, double now_s) {
+  if (total_bytes > capacity_bytes_) {
+    return make_error(ErrorCode::too_large, "a file of {} bytes exceeds buffer_capacity_bytes ({})", total_bytes,
+                      capacity_bytes_);
+  }
+  Account& account = get_account(space_class);
+  Claim& claim = account.claim;
+  if (now_s > claim.expires_at_s) claim = {};
+  const bool is_claimant = total_bytes >= claim.size;
+  const int64_t limit_bytes = get_limit_bytes(space_class);
+  const bool may_exceed_limit = total_bytes > limit_bytes && account.held_bytes - reserved_bytes <= limit_bytes;
+  const int64_t available_bytes =
+      (may_exceed_limit ? capacity_bytes_ - get_total_held_bytes() : get_available_bytes(space_class)) -
+      (is_claimant ? 0 : claim.withheld_bytes);
+
+  if (total_bytes - reserved_bytes > available_bytes) {
+    if (is_claimant) claim = {total_bytes, claim.withheld_bytes, now_s + kClaimLifetimeS};
+    return make_error(ErrorCode::buffer_full, "the buffer is full: {} bytes requested for {}, {} available",
+                      total_bytes - reserved_bytes, get_name(space_class), std::max<int64_t>(available_bytes, 0));
+  }
+  // The claim itself lasts until the file is stored: its other replica may still be refused.
+  if (is_claimant) claim.withheld_bytes = 0;
+  account.held_bytes += total_bytes - reserved_bytes;
+  return {};
+}
+
+void SpaceLedger::charge(SpaceClass space_class, int64_t byte_count) {
+  get_account(space_class).held_bytes += byte_count;
+}
+
+void SpaceLedger::release(SpaceClass space_class, int64_t byte_count) {
+  Account& account = get_account(space_class);
+  FTA_CHECK(byte_count <= account.held_bytes);
+  account.held_bytes -= byte_count;
+  Claim& claim = account.claim;
+  const int64_t withheld_bytes = byte_count >= claim.size ? byte_count : (byte_count + 1) / 2;
+  claim.withheld_bytes = std::min(claim.size, claim.withheld_bytes + withheld_bytes);
+}
+
+void SpaceLedger::record_stored_file(SpaceClass space_class, int64_t size) {
+  Claim& claim = get_account(space_class).claim;
+  if (size >= claim.size) claim = {};
+}
+
+int64_t SpaceLedger::get_total_held_bytes() const {
+  int64_t held_bytes = 0;
+  for (const Account& account : accounts_) held_bytes += account.held_bytes;
+  return held_bytes;
+}
+
+int64_t SpaceLedger::get_available_bytes(SpaceClass space_class) const {
+  const Account& own = get_account(space_class);
+  const int64_t free_bytes = capacity_bytes_ - get_total_held_bytes();
+  int64_t shared_bytes = free_bytes;
+  for (const Account& other : accounts_) {
+    if (&other != &own) shared_bytes -= std::max<int64_t>(other.floor_bytes - other.held_bytes, 0);
+  }
+  return std::max<int64_t>(std::min(free_bytes, std::max(shared_bytes, own.floor_bytes - own.held_bytes)), 0);
+}
+
+int64_t SpaceLedger::get_limit_bytes(SpaceClass space_class) const {
+  int64_t limit_bytes = capacity_bytes_ + get_account(space_class).floor_bytes;
+  for (const Account& account : accounts_) limit_bytes -= account.floor_bytes;
+  return limit_bytes;
+}
+
+}  // namespace fta::buffer

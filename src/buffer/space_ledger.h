@@ -1,0 +1,65 @@
+// Admission control for one node's disk (P5). Pure: no I/O, no clock, no lock.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "catalog/operation.h"
+#include "common/result.h"
+
+namespace fta::buffer {
+
+using catalog::SpaceClass;
+
+// Counts the bytes that cannot be evicted ("held"), by class. All other bytes are free space. Each class has a floor
+// that the others cannot reserve, except with one file that is larger than the limit of its class.
+class SpaceLedger {
+ public:
+  static constexpr int kClassCount = 3;
+  // How long space accumulates for a refused file that is not retried.
+  static constexpr double kClaimLifetimeS = 15;
+
+  // `floor_bytes` is indexed by SpaceClass, and sums to at most `capacity_bytes`.
+  SpaceLedger(int64_t capacity_bytes, const std::array<int64_t, kClassCount>& floor_bytes);
+
+  // Grows a file's reservation from `reserved_bytes` to `total_bytes`. Errors: buffer_full, and too_large if
+  // total_bytes exceeds the capacity.
+  Status reserve(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes, double now_s);
+
+  // Holds bytes that are already on the disk, even beyond the limit of the class.
+  void charge(SpaceClass space_class, int64_t byte_count);
+  void release(SpaceClass space_class, int64_t byte_count);
+
+  // Ends the claim that a stored file of `size` bytes satisfies.
+  void record_stored_file(SpaceClass space_class, int64_t size);
+
+  int64_t get_held_bytes(SpaceClass space_class) const { return get_account(space_class).held_bytes; }
+  int64_t get_total_held_bytes() const;
+  int64_t get_available_bytes(SpaceClass space_class) const;
+  // The capacity less the floors of the other classes.
+  int64_t get_limit_bytes(SpaceClass space_class) const;
+  int64_t capacity_bytes() const { return capacity_bytes_; }
+
+ private:
+  // The largest recently refused file. Half of the bytes released since are withheld from smaller files, so that
+  // neither size starves the other, and space that was free at the refusal stays usable.
+  struct Claim {
+    int64_t size = 0;
+    int64_t withheld_bytes = 0;
+    double expires_at_s = 0;
+  };
+
+  struct Account {
+    int64_t floor_bytes = 0;
+    int64_t held_bytes = 0;
+    Claim claim;
+  };
+
+  Account& get_account(SpaceClass space_class) { return accounts_[static_cast<int>(space_class)]; }
+  const Account& get_account(SpaceClass space_class) const { return accounts_[static_cast<int>(space_class)]; }
+
+  int64_t capacity_bytes_;
+  std::array<Account, kClassCount> accounts_;
+};
+
+}  // namespace fta::buffer

@@ -1,0 +1,137 @@
+#include "buffer/state_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/fault_point.h"
+
+namespace fta::buffer {
+namespace {
+
+constexpr size_t kBatchSize = 2000;
+constexpr size_t kMaxDeferredCount = 20'000;
+constexpr double kRetryDelayS = 0.5;
+
+bool is_draining(const catalog::Membership& membership) {
+  const auto nodes = membership.get_nodes();
+  return std::ranges::any_of(nodes->nodes, [&](const catalog::NodeInfo& node) {
+    return node.node_id == membership.node_id() && node.is_draining;
+  });
+}
+
+}  // namespace
+
+void halt_if_unknown(node::NodeContext& context, ReplicaId replica_id, ReplicaState state) {
+  if (state != ReplicaState::unknown) return;
+  context.membership.halt_cluster(fmt::format("node {} holds replica {} of a file that the catalog has never issued",
+                                              context.node.name, replica_id));
+}
+
+StateFollower::StateFollower(node::NodeContext& context, LocalReplicas& local)
+    : context_(context),
+      local_(local),
+      unlinker_(std::bind_front(&StateFollower::unlink_removed_replicas, this)),
+      follower_(std::bind_front(&StateFollower::follow_catalog, this)) {}
+
+void StateFollower::follow_catalog(const std::stop_token& stop) {
+  while (local_.poll_trigger.begin_poll(context_.config.settings.notice_poll_interval_s, stop)) {
+    const Status status =
+        poll_notices().and_then([&] { return evict_replicas(); }).and_then([&] { return abort_stale_uploads(); });
+    if (!status && sleep_for(kRetryDelayS, stop)) {
+      spdlog::warn("retrying to follow the catalog after: {}", status.error().message);
+    }
+  }
+}
+
+bool StateFollower::apply_state(ReplicaId replica_id, ReplicaState state, std::optional<bool> needs_copy) {
+  halt_if_unknown(context_, replica_id, state);
+  return local_.table.set_state(replica_id, state, needs_copy);
+}
+
+Status StateFollower::poll_notices() {
+  catalog::PollReplicaNotices poll{.incarnation = context_.membership.incarnation()};
+  std::erase_if(deferred_notices_, [&](const auto& notice) {
+    const bool is_unlinked = !local_.table.find(notice.second);
+    (is_unlinked ? confirmed_notice_ids_ : poll.deferred_notice_ids).push_back(notice.first);
+    return is_unlinked;
+  });
+  poll.confirmed_notice_ids = confirmed_notice_ids_;
+  poll.limit = static_cast<int>(std::min<size_t>(poll.limit, kMaxDeferredCount - deferred_notices_.size()));
+  const std::vector<catalog::ReplicaNotice> notices = FTA_TRY(context_.catalog().call(poll));
+  confirmed_notice_ids_.clear();
+  for (const catalog::ReplicaNotice& notice : notices) {
+    if (apply_state(notice.replica_id, notice.state, notice.needs_copy) && notice.state == ReplicaState::removed) {
+      deferred_notices_.emplace(notice.notice_id, notice.replica_id);
+    } else {
+      confirmed_notice_ids_.push_back(notice.notice_id);
+    }
+  }
+  if (std::ssize(notices) < poll.limit) {
+    local_.poll_trigger.mark_drained();
+  } else if (poll.limit > 0) {
+    local_.poll_trigger.request_poll();
+  }
+  return {};
+}
+
+Status StateFollower::evict_replicas() {
+  const int64_t capacity_bytes = context_.config.settings.buffer_capacity_bytes;
+  const Status disk_status = local_.get_disk_status();
+  int64_t extra_bytes = 0;
+  if (!disk_status && disk_status.error().code == ErrorCode::buffer_full) extra_bytes = capacity_bytes / 100 + 1;
+  if (is_draining(context_.membership)) extra_bytes = capacity_bytes;
+  const std::vector<ReplicaKey> keys = local_.table.claim_evictions(extra_bytes, kBatchSize);
+  if (keys.empty()) return {};
+
+  FTA_FAULT_POINT("evict.before_commit");
+  const auto states = context_.catalog().call(catalog::EvictReplicas{context_.membership.incarnation(), keys});
+  FTA_FAULT_POINT("evict.after_commit");
+  // After an unknown outcome, readers are admitted again: a late `removed` notice still waits for their references.
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (states) apply_state(keys[index].replica_id, states->at(index));
+    local_.table.cancel_claim(keys[index].replica_id);
+  }
+  if (!states) return tl::unexpected(states.error());
+  local_.counters.evicted_replica_count += std::ranges::count(*states, ReplicaState::removed);
+  if (keys.size() == kBatchSize || local_.table.needs_eviction()) local_.poll_trigger.request_poll();
+  return {};
+}
+
+// A commit leaves no notice, so most of these replicas turn out to be `ingest`.
+Status StateFollower::abort_stale_uploads() {
+  const std::vector<ReplicaKey> keys =
+      local_.table.list_stale_uploads(context_.config.settings.upload_commit_timeout_s, kBatchSize);
+  if (keys.empty()) return {};
+  FTA_FAULT_POINT("write.before_cleanup");
+  const auto states =
+      FTA_TRY(context_.catalog().call(catalog::ResolveReplicas{context_.membership.incarnation(), keys, true}));
+  FTA_FAULT_POINT("write.after_cleanup");
+  for (size_t index = 0; index < keys.size(); ++index) apply_state(keys[index].replica_id, states.at(index));
+  return {};
+}
+
+void StateFollower::unlink_removed_replicas(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const std::vector<ReplicaInfo> replicas = local_.table.claim_removed(kBatchSize, stop);
+    if (const Status status = unlink_replicas(replicas); !status) {
+      spdlog::error("retrying to unlink {} replicas after: {}", replicas.size(), status.error().message);
+      for (const ReplicaInfo& replica : replicas) local_.table.cancel_claim(replica.key.replica_id);
+      sleep_for(kRetryDelayS, stop);
+    }
+  }
+}
+
+Status StateFollower::unlink_replicas(const std::vector<ReplicaInfo>& replicas) {
+  if (replicas.empty()) return {};
+  FTA_FAULT_POINT("evict.before_unlink");
+  std::vector<ReplicaKey> keys;
+  for (const ReplicaInfo& replica : replicas) {
+    if (replica.is_lost) FTA_TRY(local_.store.quarantine_file(replica.key));
+    keys.push_back(replica.key);
+  }
+  FTA_TRY(local_.store.remove_files(keys));
+  FTA_FAULT_POINT("evict.after_unlink");
+  for (const ReplicaKey& key : keys) local_.table.erase(key.replica_id);
+  return {};
+}
+
+}  // namespace fta::buffer
