@@ -24,6 +24,18 @@ bool is_transient(const std::string& sql_state) {
 
 }  // namespace
 
+std::map<std::string, std::string> make_connection_parameters(const Settings& settings, const NodeConfig& member) {
+  return {{"host", member.host},
+          {"port", std::to_string(member.port)},
+          {"client_encoding", "UTF8"},
+          {"gssencmode", "disable"},
+          {"sslmode", settings.tls_certificate_file.empty() ? "disable" : "verify-full"},
+          {"sslrootcert", settings.tls_ca_file},
+          {"keepalives_idle", "5"},
+          {"keepalives_interval", "2"},
+          {"tcp_user_timeout", "15000"}};
+}
+
 Result<std::unique_ptr<Connection>> Connection::open(const std::map<std::string, std::string>& parameters,
                                                      const AbandonCheck& should_abandon) {
   std::vector<const char*> keywords;
@@ -81,7 +93,7 @@ Status Connection::wait_for_result(const AbandonCheck& should_abandon) {
 }
 
 Result<std::string> Connection::execute(const std::string& sql, const std::vector<const char*>& parameters,
-                                        const AbandonCheck& should_abandon) {
+                                        const AbandonCheck& should_abandon, int column_index) {
   warning_.clear();
   const int is_sent = parameters.empty()
                           ? PQsendQuery(connection_, sql.c_str())
@@ -100,7 +112,7 @@ Result<std::string> Connection::execute(const std::string& sql, const std::vecto
       outcome = make_error(is_transient(sql_state) ? ErrorCode::unavailable : ErrorCode::internal, "{}",
                            boost::trim_copy(std::string(PQresultErrorMessage(result.get()))));
     } else if (outcome && PQntuples(result.get()) > 0) {
-      outcome->assign(PQgetvalue(result.get(), 0, 0), PQgetlength(result.get(), 0, 0));
+      outcome->assign(PQgetvalue(result.get(), 0, column_index), PQgetlength(result.get(), 0, column_index));
     }
   }
   if (!warning_.empty()) return make_error(ErrorCode::unavailable, "outcome unknown: {}", warning_);

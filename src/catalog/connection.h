@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "common/result.h"
+#include "common/config.h"
 
 struct pg_conn;
 
@@ -15,6 +15,9 @@ namespace fta::catalog {
 
 // Polled several times a second during a wait.
 using AbandonCheck = std::function<bool()>;
+
+// Returns libpq's keywords for the address of `member` and the transport to it, without credentials.
+std::map<std::string, std::string> make_connection_parameters(const Settings& settings, const NodeConfig& member);
 
 // Not thread-safe.
 class Connection {
@@ -24,13 +27,13 @@ class Connection {
                                                   const AbandonCheck& should_abandon);
   ~Connection();
 
-  // Runs `sql` as one transaction, and returns the first value of its last result once it has committed. Without
+  // Runs `sql` as one transaction, and returns one value of its last result once it has committed. Without
   // `parameters` it can have several statements. An abandoned query is never cancelled, because a cancelled commit
   // reports success without being replicated (R1). Errors:
   //   unavailable  the outcome is unknown, or a repeat can succeed
   //   internal     the transaction was rolled back, and would be again
   Result<std::string> execute(const std::string& sql, const std::vector<const char*>& parameters,
-                              const AbandonCheck& should_abandon);
+                              const AbandonCheck& should_abandon, int column_index = 0);
 
   // False if it is broken, is still busy with an abandoned query, or no longer leads to a primary.
   bool is_reusable() const;

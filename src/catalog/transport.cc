@@ -29,19 +29,12 @@ Transport::Transport(const ClusterConfig& config, CatalogOptions options)
     : config_(config), options_(std::move(options)), position_(options_.seen_position) {
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::catalog) continue;
-    members_.push_back({{"host", node.host},
-                        {"port", std::to_string(node.port)},
-                        {"dbname", "fta"},
-                        {"user", "fta"},
-                        {"password", config.catalog_password},
-                        {"application_name", "fta:" + options_.node_name},
-                        {"client_encoding", "UTF8"},
-                        {"target_session_attrs", "primary"},
-                        {"gssencmode", "disable"},
-                        {"sslmode", "disable"},
-                        {"keepalives_idle", "5"},
-                        {"keepalives_interval", "2"},
-                        {"tcp_user_timeout", "15000"}});
+    members_.push_back(make_connection_parameters(config.settings, node));
+    members_.back().insert({{"dbname", "fta"},
+                            {"user", "fta"},
+                            {"password", config.catalog_password},
+                            {"application_name", "fta:" + options_.node_name},
+                            {"target_session_attrs", "primary"}});
   }
   FTA_CHECK(!members_.empty());
 }

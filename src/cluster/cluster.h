@@ -14,7 +14,10 @@ struct UpOptions {
   std::filesystem::path directory;       // Created if missing. An existing cluster restarts with its data.
   std::filesystem::path config_file;     // Optional TOML file of settings.
   std::vector<std::string> assignments;  // KEY=VALUE; they override config_file.
-  bool is_catalog_only = false;          // Starts no ftad. A later call without it starts the other nodes.
+  std::filesystem::path inventory_file;  // With host_name, replaces `directory`.
+  std::string host_name;
+  bool waits_for_other_hosts = false;  // Otherwise a host of an inventory is up once its processes run.
+  bool is_catalog_only = false;        // Starts no ftad. A later call without it starts the other nodes.
 };
 
 struct NodeStatus {
@@ -26,7 +29,8 @@ struct NodeStatus {
   bool is_paused = false;
   std::string url;  // Of ftad, or of a catalog member's Patroni.
   std::string log_path;
-  FTA_FIELDS(NodeStatus, name, role, pid, data_directory, is_leader, is_paused, url, log_path)
+  std::string detail;  // What a catalog member is doing or waiting for.
+  FTA_FIELDS(NodeStatus, name, role, pid, data_directory, is_leader, is_paused, url, log_path, detail)
 };
 
 // The content of DIRECTORY/cluster.json.
@@ -58,5 +62,8 @@ Status kill_node(const std::filesystem::path& directory, const std::string& name
 Status start_node(const std::filesystem::path& directory, const std::string& name);
 Status pause_node(const std::filesystem::path& directory, const std::string& name);
 Status resume_node(const std::filesystem::path& directory, const std::string& name);
+
+// Lets a catalog member lead although members that may hold newer commits are absent.
+Status force_promotion(const std::filesystem::path& directory, const std::string& name);
 
 }  // namespace fta::cluster

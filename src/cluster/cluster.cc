@@ -1,0 +1,110 @@
+// The commands on an existing cluster. start_cluster is in startup.cc.
+#include "cluster/cluster.h"
+
+#include "catalog/catalog.h"
+#include "catalog/node_operations.h"
+#include "cluster/host.h"
+#include "cluster/members.h"
+#include "cluster/ports.h"
+
+namespace fta::cluster {
+namespace {
+
+constexpr double kCatalogTimeoutS = 2;
+
+Status change_node(const std::filesystem::path& directory, const std::string& name,
+                   const std::function<Status(Host&, NodeStatus&)>& change) {
+  const File lock = FTA_TRY(Host::lock(directory));
+  Host host = FTA_TRY(Host::open(directory));
+  FTA_TRY(change(host, *FTA_TRY(host.find_node(name))));
+  host.scan_processes();
+  return host.save_status();
+}
+
+Status signal_node(const std::filesystem::path& directory, const std::string& name,
+                   Status (*signal)(const std::vector<ProcessTag>&)) {
+  return change_node(directory, name, [&](Host& host, NodeStatus& node) { return signal({host.get_tag(node)}); });
+}
+
+// Returns "" if the catalog does not answer.
+std::string find_scheduler_leader(const ClusterConfig& config) {
+  const auto list = catalog::Catalog(config).call(catalog::ListNodes{}, kCatalogTimeoutS).value_or(catalog::NodeList());
+  for (const catalog::NodeInfo& node : list.nodes) {
+    if (node.incarnation == list.leader_incarnation) return node.name;
+  }
+  return "";
+}
+
+std::string describe_member(const MemberState& state) {
+  if (!state.message.empty()) return state.message;
+  if (state.is_primary) return state.can_commit ? "primary" : "primary without a synchronous standby";
+  return state.is_caught_up ? "standby" : "catching up";
+}
+
+}  // namespace
+
+Result<ClusterStatus> read_cluster_status(const std::filesystem::path& directory) {
+  auto status = read_file(directory / Host::kStatusFile).and_then(parse_json<ClusterStatus>);
+  if (status) return status;
+  return make_error(status.error().code, "{} is not a cluster directory: {}", directory.string(),
+                    status.error().message);
+}
+
+Result<ClusterConfig> read_cluster_config(const std::filesystem::path& directory) {
+  return load_cluster_config(directory / Host::kConfigFile);
+}
+
+Result<ClusterStatus> get_cluster_status(const std::filesystem::path& directory) {
+  Host host = FTA_TRY(Host::open(directory));
+  const auto states = Members(host.config(), FTA_TRY(read_secrets(host.config().secrets_directory))).get_states();
+  const bool has_primary =
+      std::any_of(states.begin(), states.end(), [](const auto& entry) { return entry.second.is_primary; });
+  const std::string scheduler_name = has_primary ? find_scheduler_leader(host.config()) : "";
+  for (NodeStatus& node : host.status().nodes) {
+    const auto state = states.find(node.name);
+    node.is_leader = state == states.end() ? node.pid != 0 && node.name == scheduler_name : state->second.is_primary;
+    node.detail = state == states.end() ? "" : describe_member(state->second);
+  }
+  return host.status();
+}
+
+Status stop_cluster(const std::filesystem::path& directory) {
+  const File lock = FTA_TRY(Host::lock(directory));
+  Host host = FTA_TRY(Host::open(directory));
+  std::vector<NodeStatus*> nodes;
+  for (NodeStatus& node : host.status().nodes) nodes.push_back(&node);
+  return host.stop_nodes(nodes);
+}
+
+Status kill_node(const std::filesystem::path& directory, const std::string& name) {
+  return signal_node(directory, name, kill_processes);
+}
+
+Status pause_node(const std::filesystem::path& directory, const std::string& name) {
+  return signal_node(directory, name, pause_processes);
+}
+
+Status resume_node(const std::filesystem::path& directory, const std::string& name) {
+  return signal_node(directory, name, resume_processes);
+}
+
+Status start_node(const std::filesystem::path& directory, const std::string& name) {
+  return change_node(directory, name, [](Host& host, NodeStatus& node) -> Status {
+    if (node.pid != 0) return {};
+    FTA_TRY(kill_processes({host.get_tag(node)}));
+    // Renews the claim on the ports if every node was down. Otherwise the running nodes hold it.
+    const auto ports = PortReservation::try_reserve(host.config().nodes.front().port, count_ports(host.config()));
+    return host.start_node(node, ports ? ports->descriptors() : std::vector<int>());
+  });
+}
+
+Status force_promotion(const std::filesystem::path& directory, const std::string& name) {
+  const ClusterConfig config = FTA_TRY(read_cluster_config(directory));
+  const Members members(config, FTA_TRY(read_secrets(config.secrets_directory)));
+  const NodeConfig* node = members.find_node(name);
+  if (node == nullptr) return make_error(ErrorCode::not_found, "no catalog member is named \"{}\"", name);
+  FTA_TRY(members.call<MemberState>(*node, "/force"));
+  return {};
+}
+
+}  // namespace fta::cluster

@@ -1,0 +1,101 @@
+#include "cluster/commands.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cluster/cluster.h"
+#include "cluster/secrets.h"
+#include "cluster/supervisor.h"
+#include "common/json.h"
+
+namespace fta::cluster {
+namespace {
+
+struct Arguments : UpOptions {
+  std::string node_name;
+  bool is_json = false;
+};
+
+Status print_status(const Result<ClusterStatus>& result, bool is_json) {
+  const ClusterStatus status = FTA_TRY(result);
+  if (is_json) {
+    fmt::print("{}\n", format_json(status));
+    return {};
+  }
+  constexpr const char* kRowFormat = "{:<20} {:<10} {:<8} {:<8} {:<24} {}\n";
+  fmt::print(kRowFormat, "NAME", "ROLE", "STATE", "PID", "URL", "DETAIL");
+  for (const NodeStatus& node : status.nodes) {
+    const char* running_state = node.is_paused ? "paused" : "running";
+    fmt::print(kRowFormat, node.name, get_name(node.role), node.pid == 0 ? "down" : running_state,
+               node.pid == 0 ? "-" : std::to_string(node.pid), node.url,
+               node.is_leader && node.detail.empty() ? "leader" : node.detail);
+  }
+  return {};
+}
+
+void add_up_options(CLI::App& command, Arguments& arguments) {
+  CLI::Option_group* location = command.add_option_group("location");
+  location->add_option("--dir", arguments.directory, "Directory of a local cluster; created if missing");
+  CLI::Option* inventory =
+      location->add_option("--inventory", arguments.inventory_file, "TOML file that describes several machines");
+  location->require_option(1);
+  CLI::Option* host = command.add_option("--host", arguments.host_name, "The inventory's name of this machine");
+  inventory->needs(host->needs(inventory));
+  command.add_flag("--wait", arguments.waits_for_other_hosts, "With --inventory: wait until all machines are ready");
+  command.add_option("--config", arguments.config_file, "TOML file of settings");
+  command.add_option("--set", arguments.assignments, "Override a setting")->type_name("KEY=VALUE");
+  command.add_flag("--catalog-only", arguments.is_catalog_only, "Start only the catalog members");
+  command.add_flag("--json", arguments.is_json, "Print cluster.json");
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app, Status& outcome) {
+  CLI::App* cluster = app.add_subcommand("cluster", "Start, stop and inspect the nodes on this machine");
+  cluster->require_subcommand(1);
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add_command = [&](const char* name, const char* description,
+                               const std::function<Status(Arguments&)>& run) {
+    return cluster->add_subcommand(name, description)->callback([&outcome, arguments, run] {
+      outcome = run(*arguments);
+    });
+  };
+  const auto add_directory_option = [&](CLI::App* command) {
+    command->add_option("--dir", arguments->directory, "Cluster directory")->required();
+    return command;
+  };
+
+  add_up_options(*add_command("up", "Start the nodes that are down, and wait until a write would succeed",
+                              [](Arguments& given) { return print_status(start_cluster(given), given.is_json); }),
+                 *arguments);
+  add_directory_option(add_command("down", "Stop all nodes, and keep their data",
+                                   [](Arguments& given) { return stop_cluster(given.directory); }));
+  add_directory_option(add_command("status", "List the nodes", [](Arguments& given) {
+    return print_status(get_cluster_status(given.directory), given.is_json);
+  }))->add_flag("--json", arguments->is_json, "Print JSON");
+
+  using NodeCommand = std::tuple<const char*, const char*, decltype(&kill_node)>;
+  for (const NodeCommand& command : std::initializer_list<NodeCommand>{
+           {"kill", "Send SIGKILL to all processes of a node", kill_node},
+           {"start", "Start a node that is down", start_node},
+           {"pause", "Send SIGSTOP to all processes of a node", pause_node},
+           {"resume", "Resume a paused node", resume_node},
+           {"force-promotion", "Let a catalog member lead without the absent members; can lose acknowledged writes",
+            force_promotion}}) {
+    const auto run = [command](Arguments& given) { return std::get<2>(command)(given.directory, given.node_name); };
+    add_directory_option(add_command(std::get<0>(command), std::get<1>(command), run))
+        ->add_option("NAME", arguments->node_name, "Node name")
+        ->required();
+  }
+
+  add_command("create-secrets", "Create the secrets that the machines of an inventory share",
+              [](Arguments& given) { return create_secrets(given.directory); })
+      ->add_option("DIRECTORY", arguments->directory, "The inventory's secrets_directory")
+      ->required();
+  CLI::App* member =
+      add_command("run-catalog-member", "Run one catalog member in the foreground",
+                  [](Arguments& given) { return run_catalog_member(given.config_file, given.node_name); });
+  member->add_option("--config", arguments->config_file, "The ftad.json that `up` wrote")->required();
+  member->add_option("--node", arguments->node_name, "Node name")->required();
+}
+
+}  // namespace fta::cluster

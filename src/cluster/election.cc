@@ -1,0 +1,90 @@
+#include "cluster/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/patroni.h"
+#include "common/clock.h"
+
+namespace fta::cluster {
+
+constexpr double kApprovalTimeoutS = 3;  // The peers need a Patroni cycle to detach from the previous primary.
+constexpr double kForceDurationS = 60;
+
+MemberReport Election::make_report() const {
+  MemberReport report{.is_empty = postgresql_.is_empty()};
+  report.is_caught_up = is_caught_up_ && !report.is_empty;
+  if (const auto wal = query_wal_state(members_, node_)) report.wal = *wal;
+  report.is_incomplete = !report.wal && is_incomplete_;
+  const std::lock_guard lock(mutex_);
+  report.reserved_timeline = reservation_.timeline;
+  report.reserved_for = reservation_.candidate;
+  return report;
+}
+
+void Election::record_reservation(const TimelineReservation& reservation) {
+  const std::lock_guard lock(mutex_);
+  if (reservation.timeline >= reservation_.timeline) reservation_ = reservation;
+}
+
+void Election::force() {
+  spdlog::warn("an operator allows this member to lead without the absent members");
+  forced_until_s_ = get_monotonic_s() + kForceDurationS;
+}
+
+Candidacy Election::gather_candidacy() const {
+  Candidacy candidacy{.name = node_.name,
+                      .member_count = members_.nodes().size(),
+                      .reports = members_.call_all<MemberReport>("/report"),
+                      .is_forced = get_monotonic_s() < forced_until_s_};
+  candidacy.reports.try_emplace(node_.name);
+  return candidacy;
+}
+
+Status Election::nominate_self(const EtcdEntry& sync_entry) {
+  Candidacy candidacy = gather_candidacy();
+  candidacy.must_win_ties = !candidacy.is_forced;
+  FTA_TRY(check_promotion(candidacy));
+  const std::string nomination = format_json(SyncState{.leader = node_.name});
+  if (sync_entry.value == nomination) return {};
+  if (FTA_TRY(etcd_.change_if({{"leader", 0}, {"sync", sync_entry.revision}}, "sync", nomination))) {
+    spdlog::info("nominated this member as the primary");
+  }
+  return {};
+}
+
+// Patroni replaces the key `sync`, with a compare-and-swap, just before it asks for approval.
+Result<bool> Election::was_synchronous_standby() {
+  const EtcdEntry current = FTA_TRY(etcd_.get("sync"));
+  if (current.revision == 0 || FTA_TRY(parse_json<SyncState>(current.value)).leader != node_.name) return false;
+  const EtcdEntry previous = FTA_TRY(etcd_.get("sync", current.revision - 1));
+  return previous.revision != 0 && FTA_TRY(parse_json<SyncState>(previous.value)).sync_standby == node_.name;
+}
+
+Status Election::try_to_approve_promotion() {
+  const bool is_synchronous_standby = was_synchronous_standby().value_or(false);
+  Candidacy candidacy = gather_candidacy();
+  candidacy.is_synchronous_standby = is_synchronous_standby;
+  FTA_TRY(check_promotion(candidacy));
+  if (FTA_TRY(etcd_.get("leader")).value != node_.name) return make_error(ErrorCode::fenced, "lost the leader key");
+
+  const WalState wal = *candidacy.reports.at(node_.name).wal;
+  const json::value reservation = to_json(TimelineReservation{wal.timeline + 1, node_.name});
+  for (const auto& entry : candidacy.reports) {
+    FTA_TRY(members_.call<json::value>(*members_.find_node(entry.first), "/reserve", reservation));
+  }
+  spdlog::info("approved the promotion at timeline {}, LSN {:X}; {} members answered, synchronous standby: {}",
+               wal.timeline, wal.lsn, candidacy.reports.size(), is_synchronous_standby);
+  forced_until_s_ = 0;
+  is_caught_up_ = true;
+  return {};
+}
+
+Status Election::approve_promotion() {
+  const double deadline_s = get_monotonic_s() + kApprovalTimeoutS;
+  Status status;
+  while (!(status = try_to_approve_promotion()) && get_monotonic_s() < deadline_s) sleep_for(0.05);
+  if (!status) spdlog::warn("refused the promotion: {}", status.error().message);
+  return status;
+}
+
+}  // namespace fta::cluster

@@ -1,0 +1,53 @@
+// One catalog member's part in choosing the primary: it gathers the facts for check_promotion, and acts on the result.
+#pragma once
+
+#include <atomic>
+
+#include "cluster/etcd_client.h"
+#include "cluster/postgresql.h"
+
+namespace fta::cluster {
+
+struct TimelineReservation {
+  int64_t timeline = 0;
+  std::string candidate;
+  FTA_FIELDS(TimelineReservation, timeline, candidate)
+};
+
+// Thread-safe. It keeps its state in memory on purpose: what is on disk could be old.
+class Election {
+ public:
+  Election(const Members& members, const NodeConfig& node, const Postgresql& postgresql, EtcdClient& etcd)
+      : members_(members), node_(node), postgresql_(postgresql), etcd_(etcd) {}
+
+  MemberReport make_report() const;
+  void record_reservation(const TimelineReservation& reservation);
+
+  // While no member has the leader key: if this one may lead, makes it the only one that Patroni lets compete.
+  Status nominate_self(const EtcdEntry& sync_entry);
+  // Decides, once this member's Patroni has taken the leader key.
+  Status approve_promotion();
+  // For a minute, this member may lead without the absent ones.
+  void force();
+
+  bool is_caught_up() const { return is_caught_up_; }
+  void set_caught_up(bool is_caught_up) { is_caught_up_ = is_caught_up; }
+  void set_incomplete(bool is_incomplete) { is_incomplete_ = is_incomplete; }
+
+ private:
+  Candidacy gather_candidacy() const;
+  Result<bool> was_synchronous_standby();
+  Status try_to_approve_promotion();
+
+  const Members& members_;
+  const NodeConfig& node_;
+  const Postgresql& postgresql_;
+  EtcdClient& etcd_;
+  std::atomic<bool> is_caught_up_ = false;
+  std::atomic<bool> is_incomplete_ = false;
+  std::atomic<double> forced_until_s_ = 0;
+  mutable std::mutex mutex_;
+  TimelineReservation reservation_;
+};
+
+}  // namespace fta::cluster

@@ -1,0 +1,46 @@
+// The nodes that one cluster directory runs on this machine.
+#pragma once
+
+#include "cluster/cluster.h"
+#include "cluster/process.h"
+#include "common/file.h"
+
+namespace fta::cluster {
+
+class Host {
+ public:
+  static constexpr const char* kConfigFile = "ftad.json";
+  static constexpr const char* kStatusFile = "cluster.json";
+
+  // Reads an existing cluster directory.
+  static Result<Host> open(const std::filesystem::path& directory);
+  // Writes the configuration, and creates the directories of the nodes in `node_names`.
+  static Result<Host> create(const std::filesystem::path& directory, const ClusterConfig& config,
+                             const std::vector<std::string>& node_names);
+  // Waits until no other command changes the cluster in `directory`. The lock lasts until the file closes.
+  static Result<File> lock(const std::filesystem::path& directory);
+
+  const ClusterConfig& config() const { return config_; }
+  ClusterStatus& status() { return status_; }
+  Result<NodeStatus*> find_node(const std::string& name);
+  ProcessTag get_tag(const NodeStatus& node) const;
+
+  // Updates each node's pid and is_paused.
+  void scan_processes();
+  bool has_running_node() const;
+  // Kills the processes of the nodes whose main process has died.
+  Status kill_leftover_processes() const;
+  Status save_status() const;
+
+  // No process of the node may be left.
+  Status start_node(NodeStatus& node, const std::vector<int>& inherited_descriptors) const;
+  // Stops the ftad processes first and the catalog members last; with SIGKILL if SIGTERM takes too long.
+  Status stop_nodes(const std::vector<NodeStatus*>& nodes);
+
+ private:
+  std::filesystem::path directory_;
+  ClusterConfig config_;
+  ClusterStatus status_;
+};
+
+}  // namespace fta::cluster

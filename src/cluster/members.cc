@@ -1,0 +1,28 @@
+#include "cluster/members.h"
+
+namespace fta::cluster {
+
+// A silent member delays each step of a failover by this much.
+constexpr double kCallTimeoutS = 0.7;
+
+Members::Members(const ClusterConfig& config, Secrets secrets)
+    : settings_(config.settings),
+      secrets_(std::move(secrets)),
+      nodes_(select_nodes(config.nodes, Role::catalog)),
+      client_(
+          {.connect_timeout_s = kCallTimeoutS, .io_timeout_s = kCallTimeoutS, .tls_ca_file = settings_.tls_ca_file}) {}
+
+const NodeConfig* Members::find_node(std::string_view name) const {
+  const auto found = std::find_if(nodes_.begin(), nodes_.end(), [&](const auto& node) { return node.name == name; });
+  return found == nodes_.end() ? nullptr : &*found;
+}
+
+std::string Members::get_url(const NodeConfig& node, MemberPortOffset offset) const {
+  return (has_tls() ? "https://" : "http://") + format_address(node.host, node.port + offset);
+}
+
+std::string Members::get_listen_url(const NodeConfig& node, MemberPortOffset offset) const {
+  return get_url({.host = node.listen_address, .port = node.port}, offset);
+}
+
+}  // namespace fta::cluster

@@ -1,0 +1,80 @@
+// The catalog members of a cluster, and the calls to their supervisors.
+#pragma once
+
+#include <future>
+
+#include "cluster/secrets.h"
+#include "cluster/topology.h"
+#include "http/client.h"
+
+namespace fta::cluster {
+
+struct EtcdState {
+  std::string nonce;                            // Identifies one attempt to enter an etcd cluster.
+  std::string token;                            // Identifies its etcd cluster; empty while it has none.
+  std::map<std::string, std::string> founders;  // The nonces of that cluster's first members, by name.
+  bool has_quorum = false;
+  FTA_FIELDS(EtcdState, nonce, token, founders, has_quorum)
+};
+
+// A supervisor's answer to /state, which comes from its memory.
+struct MemberState {
+  EtcdState etcd;
+  bool is_primary = false;
+  bool can_commit = false;  // It is the primary, and has the synchronous standby that it needs.
+  bool is_caught_up = false;
+  int failure_count = 0;  // Starts in which a program failed, since it was last caught up.
+  std::string message;    // The last failure, or the reason why it does not lead.
+  FTA_FIELDS(MemberState, etcd, is_primary, can_commit, is_caught_up, failure_count, message)
+};
+
+// Thread-safe.
+class Members {
+ public:
+  Members(const ClusterConfig& config, Secrets secrets);
+
+  const Settings& settings() const { return settings_; }
+  const Secrets& secrets() const { return secrets_; }
+  const std::vector<NodeConfig>& nodes() const { return nodes_; }
+  const http::Client& client() const { return client_; }
+  bool has_tls() const { return !settings_.tls_certificate_file.empty(); }
+  bool is_majority(size_t count) const { return count > nodes_.size() / 2; }
+
+  // Returns nullptr for an unknown name.
+  const NodeConfig* find_node(std::string_view name) const;
+  std::string get_url(const NodeConfig& node, MemberPortOffset offset) const;
+  std::string get_listen_url(const NodeConfig& node, MemberPortOffset offset) const;
+
+  template <class Output>
+  Result<Output> call(const NodeConfig& node, const std::string& path, const json::value& body = {}) const {
+    return client_.send_json<Output>(
+        {.method = "POST",
+         .url = get_url(node, kSupervisorPort) + path,
+         .headers = {{"Authorization", "Bearer " + secrets_.supervisor_token}, {"Idempotency-Key", "repeatable"}}},
+        body);
+  }
+
+  // Calls all supervisors in parallel. Returns the outputs of those that answered in time, by name.
+  template <class Output>
+  std::map<std::string, Output> call_all(const std::string& path, const json::value& body = {}) const {
+    std::map<std::string, std::future<Result<Output>>> calls;
+    for (const NodeConfig& node : nodes_) {
+      calls[node.name] = std::async(std::launch::async, [&] { return call<Output>(node, path, body); });
+    }
+    std::map<std::string, Output> outputs;
+    for (auto& [name, pending_call] : calls) {
+      if (auto output = pending_call.get()) outputs.emplace(name, std::move(*output));
+    }
+    return outputs;
+  }
+
+  std::map<std::string, MemberState> get_states() const { return call_all<MemberState>("/state"); }
+
+ private:
+  Settings settings_;
+  Secrets secrets_;
+  std::vector<NodeConfig> nodes_;
+  http::Client client_;
+};
+
+}  // namespace fta::cluster

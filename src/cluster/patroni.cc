@@ -1,0 +1,110 @@
+#include "cluster/patroni.h"
+
+#include "cluster/etcd_client.h"
+#include "cluster/postgresql.h"
+#include "cluster/process.h"
+
+namespace fta::cluster {
+namespace {
+
+// An interrupted clone or rewind leaves a directory that can look valid, so a marker file brackets both.
+constexpr const char* kMarkingScript = R"sh(#!/bin/sh
+program="$(dirname "$0")/real/$(basename "$0")"
+[ "$1" = --help ] && exec "$program" --help
+directory="$(dirname "$0")/.."
+touch "$directory/{0}" && sync "$directory" && "$program" "$@" && rm "$directory/{0}" && sync "$directory"
+)sh";
+
+Status create_program_directory(const Settings& settings, const MemberDirectory& directory) {
+  FTA_TRY(directory.remove("bin"));
+  FTA_TRY(create_synced_directories(directory.get_path("bin")));
+  std::map<std::string, std::string> links = {{"real", settings.postgresql_bin_directory}};
+  for (const std::string name : {"postgres", "pg_ctl", "pg_controldata", "pg_isready", "pg_waldump"}) {
+    links[name] = "real/" + name;
+  }
+  for (const auto& [name, target] : links) {
+    if (::symlink(target.c_str(), directory.get_path("bin/" + name).c_str()) != 0) {
+      return make_system_error("symlink", name);
+    }
+  }
+  const std::string script = fmt::format(fmt::runtime(kMarkingScript), Postgresql::kChangeMarker);
+  FTA_TRY(directory.write("bin/pg_rewind", script, 0700));
+  return directory.write("bin/pg_basebackup", script, 0700);
+}
+
+// Patroni runs curl to ask the supervisor whether it may promote.
+std::string make_curl_configuration(const Members& members, const NodeConfig& node) {
+  std::string text = fmt::format(
+      "url = \"{}/promote\"\nheader = \"Authorization: Bearer {}\"\ndata = \"\"\nnoproxy = \"*\"\n"
+      "max-time = 20\nfail\nsilent\ngloboff\noutput = /dev/null\n",
+      members.get_url(node, kSupervisorPort), members.secrets().supervisor_token);
+  if (members.has_tls()) text += fmt::format("cacert = \"{}\"\n", members.settings().tls_ca_file);
+  return text;
+}
+
+// There is no `bootstrap` section, so Patroni never creates a database.
+json::object make_local_configuration(const Members& members, const NodeConfig& node, const MemberDirectory& directory,
+                                      const std::string& curl_path) {
+  const Settings& settings = members.settings();
+  json::object user = {{"username", "postgres"}, {"password", members.secrets().superuser_password}};
+  json::object api = {{"listen", format_address(node.listen_address, node.port + kPatroniPort)},
+                      {"connect_address", format_address(node.host, node.port + kPatroniPort)},
+                      {"authentication", {{"username", "patroni"}, {"password", members.secrets().patroni_password}}}};
+  // Only the member's own etcd, so that a silent peer cannot stall Patroni.
+  json::object etcd = {{"hosts", format_address(node.host, node.port + kEtcdClientPort)},
+                       {"use_proxies", true},
+                       {"username", "root"},
+                       {"password", members.secrets().etcd_password}};
+  if (members.has_tls()) {
+    user.insert({{"sslmode", "verify-full"}, {"sslrootcert", settings.tls_ca_file}});
+    api.insert({{"certfile", settings.tls_certificate_file},
+                {"keyfile", settings.tls_key_file},
+                {"cafile", settings.tls_ca_file}});
+    etcd.insert({{"protocol", "https"}, {"cacert", settings.tls_ca_file}});
+  }
+  const json::object postgresql = {
+      {"listen", format_address(node.listen_address, node.port)},
+      {"connect_address", format_address(node.host, node.port)},
+      {"data_dir", directory.get_path(Postgresql::kDataDirectory)},
+      {"bin_dir", directory.get_path("bin")},
+      {"pgpass", directory.get_path("pgpass")},
+      {"authentication", {{"superuser", user}, {"replication", user}}},
+      {"pre_promote", fmt::format("{} --disable --config {}", curl_path, directory.get_path("promote.curl"))},
+      // With a slot, pg_basebackup reports flush positions, and could confirm commits as a synchronous standby.
+      {"basebackup", json::array{"no-slot", json::object{{"checkpoint", "fast"}}}}};
+  return {{"scope", EtcdClient::kScope},
+          {"name", node.name},
+          {"restapi", api},
+          {"etcd3", etcd},
+          {"postgresql", postgresql},
+          {"watchdog", json::object{{"mode", "off"}}},
+          {"log", json::object{{"level", settings.log_level == "debug" ? "INFO" : "WARNING"}}}};
+}
+
+}  // namespace
+
+std::string make_dynamic_configuration(const Members& members) {
+  const int ttl_s = members.settings().catalog_leader_ttl_s;
+  const bool has_standby = members.nodes().size() > 1;
+  return json::serialize(json::object{{"ttl", ttl_s},
+                                      {"loop_wait", 1},
+                                      {"retry_timeout", (ttl_s - 1) / 2},
+                                      {"primary_start_timeout", has_standby ? 0 : 300},
+                                      {"maximum_lag_on_failover", int64_t{1} << 62},
+                                      {"synchronous_mode", has_standby},
+                                      {"synchronous_mode_strict", has_standby},
+                                      {"postgresql",
+                                       {{"use_pg_rewind", true},
+                                        {"remove_data_directory_on_rewind_failure", true},
+                                        {"parameters", to_json(make_server_parameters(members))}}}});
+}
+
+Result<pid_t> start_patroni(const Members& members, const NodeConfig& node, const MemberDirectory& directory) {
+  FTA_TRY(create_program_directory(members.settings(), directory));
+  FTA_TRY(directory.write("promote.curl", make_curl_configuration(members, node)));
+  const json::object configuration = make_local_configuration(members, node, directory, FTA_TRY(find_program("curl")));
+  FTA_TRY(directory.write("patroni.yml", json::serialize(configuration)));
+  return start_child({FTA_TRY(find_program(members.settings().patroni_program)), directory.get_path("patroni.yml")});
+}
+
+}  // namespace fta::cluster

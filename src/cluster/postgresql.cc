@@ -1,0 +1,207 @@
+#include "cluster/postgresql.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <boost/algorithm/string.hpp>
+#include <csignal>
+#include <fstream>
+
+#include "catalog/connection.h"
+#include "cluster/process.h"
+#include "common/clock.h"
+
+namespace fta::cluster {
+namespace {
+
+constexpr double kQueryTimeoutS = 2;
+constexpr double kOpenTimeoutS = 5;
+constexpr double kShutdownTimeoutS = 5;
+constexpr int kToolConnectionCount = 64;
+
+struct WalQueryRow : WalState {
+  std::string upstream_parameters;
+  FTA_FIELDS(WalQueryRow, is_primary, lsn, is_replay_idle, upstream_parameters)
+};
+
+// The position is read last, so that it is final if the other values say so.
+constexpr const char* kWalQuery = R"sql(
+  SELECT json_build_object(
+    'is_primary', NOT pg_is_in_recovery(),
+    'upstream_parameters',
+      concat(current_setting('primary_conninfo'), ' ', (SELECT conninfo FROM pg_stat_wal_receiver), ' '),
+    'is_replay_idle', EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+                              AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')),
+    'lsn', CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'))sql";
+
+std::string format_megabytes(int64_t byte_count) { return fmt::format("{}MB", byte_count >> 20); }
+
+}  // namespace
+
+Result<WalState> query_wal_state(const Members& members, const NodeConfig& node) {
+  const double deadline_s = get_monotonic_s() + kQueryTimeoutS;
+  const catalog::AbandonCheck is_overdue = [&] { return get_monotonic_s() > deadline_s; };
+  auto parameters = catalog::make_connection_parameters(members.settings(), node);
+  parameters.insert({{"user", "postgres"},
+                     {"dbname", "postgres"},
+                     {"password", members.secrets().superuser_password},
+                     {"replication", "database"}});
+  const auto connection = FTA_TRY(catalog::Connection::open(parameters, is_overdue));
+  WalQueryRow row = FTA_TRY(connection->execute(kWalQuery, {}, is_overdue).and_then(parse_json<WalQueryRow>));
+  row.timeline = std::stoll(FTA_TRY(connection->execute("IDENTIFY_SYSTEM", {}, is_overdue, 1)));
+  for (const NodeConfig& member : members.nodes()) {
+    if (boost::contains(row.upstream_parameters, fmt::format("host={} port={} ", member.host, member.port))) {
+      row.upstreams.push_back(member.name);
+    }
+  }
+  return row;
+}
+
+std::map<std::string, std::string> make_server_parameters(const Members& members) {
+  const Settings& settings = members.settings();
+  // Each process also has control connections, and leaves backends behind when it abandons a call.
+  const int64_t connection_count =
+      int64_t{settings.buffer_nodes + settings.tape_servers + settings.schedulers} * (settings.catalog_connections + 4);
+  std::map<std::string, std::string> parameters = {
+      {"max_connections", std::to_string(connection_count + kToolConnectionCount)},
+      {"shared_buffers", format_megabytes(settings.catalog_shared_buffers_bytes)},
+      {"max_wal_size", format_megabytes(settings.catalog_max_wal_bytes)},
+      {"wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes / 2)},
+      {"max_slot_wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes * 4)},
+      {"max_wal_senders", "24"},
+      {"wal_level", "replica"},
+      {"wal_log_hints", "on"},
+      {"wal_compression", "lz4"},
+      {"wal_retrieve_retry_interval", "100ms"},
+      {"wal_sender_timeout", "15s"},
+      {"wal_receiver_timeout", "15s"},
+      {"deadlock_timeout", "100ms"},
+      {"autovacuum_naptime", "2s"},
+      {"autovacuum_max_workers", "6"},
+      {"autovacuum_vacuum_cost_limit", "4000"},
+      {"work_mem", "16MB"},
+      {"random_page_cost", "1.1"},
+      {"jit", "off"},
+      {"tcp_keepalives_idle", "5"},
+      {"tcp_keepalives_interval", "2"},
+      {"tcp_keepalives_count", "3"},
+      {"tcp_user_timeout", "11000"},
+      {"log_checkpoints", "off"},
+      {"log_parameter_max_length", "0"},
+      {"unix_socket_directories", ""},
+      {"ssl", members.has_tls() ? "on" : "off"},
+      {"ssl_cert_file", "../certificate.pem"},
+      {"ssl_key_file", "../key.pem"}};
+  for (const std::string& assignment : settings.catalog_parameters) {
+    const size_t separator = assignment.find('=');
+    parameters[boost::trim_copy(assignment.substr(0, separator))] = boost::trim_copy(assignment.substr(separator + 1));
+  }
+  return parameters;
+}
+
+std::string Postgresql::get_program(std::string_view name) const {
+  return std::filesystem::path(members_.settings().postgresql_bin_directory) / name;
+}
+
+bool Postgresql::is_empty() const { return !directory_.contains(in_data_directory("global/pg_control")); }
+
+Status Postgresql::initialize() const {
+  spdlog::info("all members are empty: creating the database");
+  const std::string staging_name = "postgresql.new";
+  const std::string staging_path = directory_.get_path(staging_name);
+  FTA_TRY(directory_.remove(staging_name));
+  FTA_TRY(run_child({get_program("initdb"), "--no-sync", "--data-checksums", "--encoding=UTF8", "--locale=C",
+                     "--username=postgres", "--auth=reject", staging_path}));
+  const Secrets& secrets = members_.secrets();
+  FTA_TRY(run_child({get_program("postgres"), "--single", "-F", "-D", staging_path, "-c", "exit_on_error=on", "-c",
+                     "log_min_error_statement=panic", "postgres"},
+                    fmt::format("ALTER ROLE postgres PASSWORD '{}'\nCREATE ROLE fta LOGIN PASSWORD '{}'\n"
+                                "CREATE DATABASE fta OWNER fta STRATEGY file_copy\n",
+                                secrets.superuser_password, secrets.catalog_password)));
+  FTA_TRY(run_child({get_program("initdb"), "--sync-only", staging_path}));
+  FTA_TRY(rename_file(staging_path, directory_.get_path(kDataDirectory)));
+  return sync_directory(directory_.get_path("."));
+}
+
+Status Postgresql::discard_data() const {
+  FTA_TRY(directory_.write(kChangeMarker, ""));
+  FTA_TRY(directory_.remove(kDataDirectory));
+  FTA_TRY(directory_.remove(kChangeMarker));
+  return sync_directory(directory_.get_path("."));
+}
+
+Result<std::string> Postgresql::read_control_value(const std::string& label) const {
+  const std::string output = FTA_TRY(run_child({get_program("pg_controldata"), directory_.get_path(kDataDirectory)}));
+  const size_t position = output.find(label + ":");
+  if (position == std::string::npos) return make_error(ErrorCode::internal, "pg_controldata printed no {}", label);
+  const size_t start = position + label.size() + 1;
+  return boost::trim_copy(output.substr(start, output.find('\n', start) - start));
+}
+
+bool Postgresql::needs_more_wal() const {
+  return !is_empty() && (directory_.contains(kChangeMarker) || directory_.contains(in_data_directory("backup_label")) ||
+                         read_control_value("Backup start location").value_or("0/0") != "0/0");
+}
+
+Status Postgresql::write_standby_configuration() const {
+  auto parameters = make_server_parameters(members_);
+  // A standby refuses a lower limit than the one under which its WAL was written.
+  parameters["max_connections"] =
+      std::to_string(std::max(std::atoi(parameters["max_connections"].c_str()),
+                              std::atoi(FTA_TRY(read_control_value("max_connections setting")).c_str())));
+  parameters.insert({{"listen_addresses", node_.listen_address},
+                     {"port", std::to_string(node_.port)},
+                     {"cluster_name", "fta"},
+                     {"synchronous_standby_names", members_.nodes().size() > 1 ? "*" : ""}});
+  std::string text;
+  for (const auto& [name, value] : parameters) {
+    text += fmt::format("{} = '{}'\n", name,
+                        boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "''"));
+  }
+  FTA_TRY(directory_.write(in_data_directory("postgresql.conf"), text));
+  FTA_TRY(directory_.write(in_data_directory("postgresql.base.conf"), ""));  // Patroni's postgresql.conf includes it.
+  FTA_TRY(directory_.write(in_data_directory("pg_hba.conf"),
+                           fmt::format("{0} all all all scram-sha-256\n{0} replication postgres all scram-sha-256\n",
+                                       members_.has_tls() ? "hostssl" : "host")));
+  return directory_.write(in_data_directory("standby.signal"), "");
+}
+
+Status Postgresql::start() {
+  pid_ = 0;
+  if (is_empty() || directory_.contains(kChangeMarker)) return discard_data();
+  const std::string data_path = directory_.get_path(kDataDirectory);
+  if (::chmod(data_path.c_str(), 0700) != 0) return make_system_error("chmod", data_path);
+  FTA_TRY(directory_.remove(in_data_directory("postmaster.pid")));
+  FTA_TRY(write_standby_configuration());
+  pid_ = FTA_TRY(start_child({get_program("postgres"), "-D", data_path}));
+  return {};
+}
+
+Status Postgresql::wait_for_recovery(const std::stop_token& stop_token) const {
+  double deadline_s = get_monotonic_s() + kOpenTimeoutS;
+  while (pid_ != 0 && !query_wal_state(members_, node_)) {
+    if (!is_child_running(pid_)) return make_error(ErrorCode::corrupt, "PostgreSQL has exited during recovery");
+    if (!sleep_for(0.05, stop_token)) return make_error(ErrorCode::cancelled, "stopping");
+    if (get_monotonic_s() < deadline_s) continue;
+    if (FTA_TRY(read_control_value("Database cluster state")) == "in archive recovery") {
+      stop();
+      break;
+    }
+    deadline_s += kOpenTimeoutS;
+  }
+  return {};
+}
+
+void Postgresql::stop() const {
+  pid_t pid = 0;
+  std::ifstream(directory_.get_path(in_data_directory("postmaster.pid"))) >> pid;
+  // The supervisor is a subreaper, so a postmaster that Patroni started is its child too.
+  for (const int signal : {SIGINT, SIGQUIT}) {
+    if (pid <= 0 || !is_child_running(pid)) return;
+    ::kill(pid, signal);
+    const double deadline_s = get_monotonic_s() + kShutdownTimeoutS;
+    while (is_child_running(pid) && get_monotonic_s() < deadline_s) sleep_for(0.01);
+  }
+}
+
+}  // namespace fta::cluster

@@ -1,0 +1,57 @@
+// A catalog member's PostgreSQL server, up to the point where Patroni takes it over.
+#pragma once
+
+#include "cluster/member_directory.h"
+#include "cluster/members.h"
+#include "cluster/promotion.h"
+
+namespace fta::cluster {
+
+// Asks the server of any member.
+Result<WalState> query_wal_state(const Members& members, const NodeConfig& node);
+
+// Returns the server's parameters, by name.
+std::map<std::string, std::string> make_server_parameters(const Members& members);
+
+// Only the thread that supervises the children may call the functions that start a program.
+class Postgresql {
+ public:
+  static constexpr const char* kDataDirectory = "postgresql";
+  // Exists while a clone, a rewind or a removal changes the data directory.
+  static constexpr const char* kChangeMarker = "postgresql.changing";
+
+  Postgresql(const Members& members, const NodeConfig& node, const MemberDirectory& directory)
+      : members_(members), node_(node), directory_(directory) {}
+
+  // Thread-safe.
+  bool is_empty() const;
+
+  // Creates the database. The data directory appears atomically.
+  Status initialize() const;
+  Status discard_data() const;
+
+  // Starts the server as a standby of nobody, unless it has no usable data. A crashed primary thus recovers without
+  // writing WAL, which on an old disk would fork its timeline. No process of the previous server may be left.
+  Status start();
+  // Returns when Patroni can take over: the server accepts connections, or is stopped because it needs more WAL.
+  Status wait_for_recovery(const std::stop_token& stop) const;
+  // Shuts down cleanly if that is quick.
+  void stop() const;
+
+  // Returns the value that pg_controldata prints after `label`.
+  Result<std::string> read_control_value(const std::string& label) const;
+  // True if the data is a copy that has not yet replayed enough WAL to be consistent.
+  bool needs_more_wal() const;
+
+ private:
+  std::string get_program(std::string_view name) const;
+  static std::string in_data_directory(std::string_view name) { return fmt::format("{}/{}", kDataDirectory, name); }
+  Status write_standby_configuration() const;
+
+  const Members& members_;
+  const NodeConfig& node_;
+  const MemberDirectory& directory_;
+  pid_t pid_ = 0;
+};
+
+}  // namespace fta::cluster

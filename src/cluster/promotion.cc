@@ -1,0 +1,59 @@
+#include "cluster/promotion.h"
+
+#include <algorithm>
+
+namespace fta::cluster {
+namespace {
+
+// True if the member's position is final: it cannot confirm another commit of an earlier primary.
+bool is_settled(const MemberReport& report, const std::string& candidate) {
+  return report.wal && !report.wal->is_primary && report.wal->is_replay_idle &&
+         std::all_of(report.wal->upstreams.begin(), report.wal->upstreams.end(),
+                     [&](const std::string& upstream) { return upstream == candidate; });
+}
+
+// Two members that start the same timeline would make positions incomparable.
+Status check_timeline_is_unused(const Candidacy& candidacy, int64_t timeline) {
+  for (const auto& [name, report] : candidacy.reports) {
+    if (report.reserved_timeline > timeline && report.reserved_for != candidacy.name) {
+      return make_error(ErrorCode::unavailable, "{} may have started timeline {}", report.reserved_for,
+                        report.reserved_timeline);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_promotion(const Candidacy& candidacy) {
+  const MemberReport& own = candidacy.reports.at(candidacy.name);
+  if (!own.wal || own.wal->is_primary) return make_error(ErrorCode::unavailable, "PostgreSQL is not a running standby");
+  if (candidacy.reports.size() <= candidacy.member_count / 2) {
+    return make_error(ErrorCode::unavailable, "no majority of the members answers");
+  }
+  if (candidacy.is_synchronous_standby && own.is_caught_up && check_timeline_is_unused(candidacy, own.wal->timeline)) {
+    return {};
+  }
+  if (!is_settled(own, candidacy.name)) return make_error(ErrorCode::unavailable, "its own WAL replay is unfinished");
+
+  size_t compared_count = 0;
+  size_t caught_up_count = 0;
+  for (const auto& [name, report] : candidacy.reports) {
+    if (report.is_empty || report.is_incomplete) ++compared_count;
+    if (report.is_empty || report.is_incomplete || !is_settled(report, candidacy.name)) continue;
+    const auto order = std::pair(report.wal->timeline, report.wal->lsn) <=> std::pair(own.wal->timeline, own.wal->lsn);
+    if (std::is_gt(order) || (std::is_eq(order) && candidacy.must_win_ties && name < candidacy.name)) {
+      return make_error(ErrorCode::unavailable, "{} has at least as much WAL", name);
+    }
+    ++compared_count;
+    if (report.is_caught_up) ++caught_up_count;
+  }
+  if (compared_count == candidacy.member_count || candidacy.is_forced) return {};
+  // Each commit is on two members, so one member can be absent if none of the others has lost anything.
+  if (caught_up_count + 1 >= candidacy.member_count) return check_timeline_is_unused(candidacy, own.wal->timeline);
+  return make_error(ErrorCode::unavailable,
+                    "waiting for all {} members: {} have reported their position, and {} have caught up since starting",
+                    candidacy.member_count, compared_count, caught_up_count);
+}
+
+}  // namespace fta::cluster

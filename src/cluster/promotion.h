@@ -1,0 +1,47 @@
+// Decides whether a catalog member may become the primary (R8). A pure function; see docs/catalog-cluster.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/fields.h"
+#include "common/result.h"
+
+namespace fta::cluster {
+
+// What a running PostgreSQL server reports about its WAL.
+struct WalState {
+  bool is_primary = false;
+  int64_t timeline = 0;
+  int64_t lsn = 0;                     // Flushed by a primary; replayed by a standby.
+  bool is_replay_idle = false;         // The standby has replayed all the WAL that it has.
+  std::vector<std::string> upstreams;  // The members from which it receives WAL or tries to.
+  FTA_FIELDS(WalState, is_primary, timeline, lsn, is_replay_idle, upstreams)
+};
+
+struct MemberReport {
+  std::optional<WalState> wal;  // Empty if PostgreSQL does not answer.
+  bool is_empty = false;        // It has no data directory.
+  bool is_incomplete = false;   // It has a copy that cannot open without more WAL.
+  bool is_caught_up = false;    // It has caught up with a primary since it started, so its disk is not an old one.
+  // The last promotion to which it consented.
+  int64_t reserved_timeline = 0;
+  std::string reserved_for;
+  FTA_FIELDS(MemberReport, wal, is_empty, is_incomplete, is_caught_up, reserved_timeline, reserved_for)
+};
+
+struct Candidacy {
+  std::string name;
+  size_t member_count = 0;
+  std::map<std::string, MemberReport> reports;  // Of the members that answered, including the candidate.
+  bool is_synchronous_standby = false;          // The last primary named it in etcd.
+  bool is_forced = false;                       // An operator accepts the loss of what the absent members hold.
+  bool must_win_ties = false;                   // Of two equal members only the one with the lower name passes.
+};
+
+// Succeeds if the candidate has every acknowledged commit, provided that at most one member has lost data, and if no
+// absent member can have started the timeline that the candidate would start. The error gives the reason.
+Status check_promotion(const Candidacy& candidacy);
+
+}  // namespace fta::cluster

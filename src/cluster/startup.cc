@@ -1,0 +1,228 @@
+// start_cluster: resolves the configuration, starts the nodes and waits for them.
+#include <fcntl.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "cluster/config_files.h"
+#include "cluster/host.h"
+#include "cluster/members.h"
+#include "cluster/ports.h"
+#include "common/clock.h"
+#include "common/settings.h"
+#include "node/context.h"
+
+namespace fta::cluster {
+namespace {
+
+constexpr double kPollIntervalS = 0.05;
+constexpr double kEarlyFailureWindowS = 1;
+constexpr double kCatchUpTimeoutS = 15;  // For the last standby, once writes succeed without it.
+constexpr int kMaxMemberFailureCount = 5;
+constexpr int64_t kLogExcerptBytes = 2000;
+
+Status apply_overrides(Settings& settings, const UpOptions& options) {
+  if (!options.config_file.empty()) FTA_TRY(apply_settings_file(settings, options.config_file));
+  for (const std::string& assignment : options.assignments) FTA_TRY(apply_assignment(settings, assignment));
+  // The nodes do not run in the caller's working directory.
+  for (const auto& [key, value] : list_settings(settings)) {
+    if (!value.is_string() || value == "") continue;
+    const std::string path(value.get_string());
+    if (key.ends_with("_file") || key.ends_with("_directory") ||
+        (key.ends_with("_program") && boost::contains(path, "/"))) {
+      FTA_TRY(assign_setting(settings, key, to_json(std::filesystem::absolute(path).string())));
+    }
+  }
+  if (!settings.tls_certificate_file.empty() && settings.tls_ca_file.empty()) {
+    return make_error(ErrorCode::invalid_argument, "tls_certificate_file requires tls_ca_file");
+  }
+  return {};
+}
+
+Result<HostPlan> plan_inventory_host(const UpOptions& options) {
+  HostPlan plan = FTA_TRY(read_inventory(options.inventory_file, options.host_name));
+  FTA_TRY(apply_overrides(plan.config.settings, options));
+  FTA_TRY(complete_topology(plan.config));
+  return plan;
+}
+
+Result<HostPlan> plan_local_cluster(const UpOptions& options) {
+  std::error_code error;
+  HostPlan plan{.directory = std::filesystem::weakly_canonical(std::filesystem::absolute(options.directory), error)};
+  if (error) return make_error(ErrorCode::io_error, "{}: {}", options.directory.string(), error.message());
+  const auto previous = read_cluster_config(plan.directory);
+  if (!previous && previous.error().code != ErrorCode::not_found) FTA_TRY(previous);
+  if (previous && previous->nodes.front().name != "catalog-0") {
+    return make_error(ErrorCode::invalid_argument, "{} was started with --inventory", plan.directory.string());
+  }
+  Settings settings = previous ? previous->settings : Settings();
+  FTA_TRY(apply_overrides(settings, options));
+  plan.config = FTA_TRY(make_local_topology(plan.directory, settings));
+  if (previous) FTA_TRY(check_settings_change(previous->settings, plan.config.settings));
+  for (const NodeConfig& node : plan.config.nodes) plan.node_names.push_back(node.name);
+  return plan;
+}
+
+Status check_catalog_programs(const HostPlan& plan) {
+  const Settings& settings = plan.config.settings;
+  for (const NodeConfig& node : select_nodes(plan.config.nodes, Role::catalog)) {
+    if (std::count(plan.node_names.begin(), plan.node_names.end(), node.name) == 0) continue;
+    for (const std::string& program : {settings.postgresql_bin_directory + "/postgres", settings.patroni_program,
+                                       settings.etcd_program, std::string("curl")}) {
+      FTA_TRY(find_program(program));
+    }
+  }
+  return {};
+}
+
+// Gives a local cluster its previous ports if they are free. Returns nullptr if running nodes hold the reservation.
+Result<std::unique_ptr<PortReservation>> assign_ports(HostPlan& plan) {
+  auto previous = Host::open(plan.directory);
+  int first_port = previous ? previous->config().nodes.front().port : 0;
+  std::unique_ptr<PortReservation> ports;
+  if (previous && previous->has_running_node()) {
+    if (list_settings(previous->config().settings) != list_settings(plan.config.settings)) {
+      return make_error(ErrorCode::invalid_argument, "the cluster runs with other settings; stop it first");
+    }
+  } else {
+    if (previous) FTA_TRY(previous->kill_leftover_processes());
+    ports = FTA_TRY(PortReservation::reserve(count_ports(plan.config), first_port));
+    first_port = ports->first_port();
+  }
+  for (NodeConfig& node : plan.config.nodes) node.port += first_port;
+  return ports;
+}
+
+// Returns the end of what the node has logged since it started.
+std::string read_log_excerpt(const NodeStatus& node) {
+  const auto log = File::open(node.log_path, O_RDONLY);
+  if (!log) return log.error().message;
+  std::string text(kLogExcerptBytes, '\0');
+  const int64_t offset = std::max<int64_t>(0, log->get_size().value_or(0) - kLogExcerptBytes);
+  text.resize(log->read_at(offset, text).value_or(0));
+  if (offset > 0) text.erase(0, text.find('\n') + 1);
+  return fmt::format("{} ends with:\n{}", node.log_path, boost::trim_copy(text));
+}
+
+class Startup {
+ public:
+  Startup(Host& host, Secrets secrets, std::vector<int> port_descriptors)
+      : host_(host),
+        members_(host.config(), std::move(secrets)),
+        client_(node::make_client_options(host.config())),
+        port_descriptors_(std::move(port_descriptors)) {}
+
+  Status run(const UpOptions& options) {
+    FTA_TRY(host_.kill_leftover_processes());
+    FTA_TRY(start_nodes(true));
+    const bool waits = options.inventory_file.empty() || options.waits_for_other_hosts;
+    if (waits) FTA_TRY(wait_for(host_.config().settings.start_timeout_s, [&] { return check_catalog(false); }));
+    if (!options.is_catalog_only) FTA_TRY(start_nodes(false));
+    if (!waits) {
+      sleep_for(kEarlyFailureWindowS);
+      return check_processes();
+    }
+    for (const NodeConfig& node : host_.config().nodes) {
+      if (node.role == Role::catalog || options.is_catalog_only) continue;
+      FTA_TRY(wait_for(host_.config().settings.start_timeout_s, [&] { return check_health(node); }));
+    }
+    // Until the standbys have caught up, the catalog cannot fail over. A long clone must not fail the start, though.
+    const Status redundancy = wait_for(kCatchUpTimeoutS, [&] { return check_catalog(true); });
+    return redundancy || redundancy.error().code == ErrorCode::timeout ? Status() : redundancy;
+  }
+
+  const std::vector<NodeStatus*>& started_nodes() const { return started_nodes_; }
+
+ private:
+  Status start_nodes(bool is_catalog) {
+    for (NodeStatus& node : host_.status().nodes) {
+      if ((node.role == Role::catalog) != is_catalog) continue;
+      if (node.is_paused) FTA_TRY(resume_processes({host_.get_tag(node)}));
+      if (node.pid != 0) continue;
+      started_nodes_.push_back(&node);
+      FTA_TRY(host_.start_node(node, port_descriptors_));
+    }
+    return host_.save_status();
+  }
+
+  Status check_processes() {
+    host_.scan_processes();
+    for (const NodeStatus* node : started_nodes_) {
+      if (node->pid == 0)
+        return make_error(ErrorCode::internal, "{} has exited. {}", node->name, read_log_excerpt(*node));
+    }
+    return {};
+  }
+
+  // Repeats `check` for as long as its error is retryable.
+  Status wait_for(double timeout_s, const std::function<Status()>& check) {
+    const double deadline_s = get_monotonic_s() + timeout_s;
+    for (int attempt = 1;; ++attempt) {
+      Status status = check();
+      if (status || !status.error().is_retryable()) return status;
+      if (attempt % 10 == 0) FTA_TRY(check_processes());
+      if (get_monotonic_s() > deadline_s) {
+        return make_error(ErrorCode::timeout, "not ready after {} s: {}", timeout_s, status.error().message);
+      }
+      sleep_for(kPollIntervalS);
+    }
+  }
+
+  Status check_catalog(bool needs_redundancy) {
+    const auto states = members_.get_states();
+    std::string messages;
+    bool has_primary = false;
+    size_t caught_up_count = 0;
+    for (const auto& [name, state] : states) {
+      if (const auto node = host_.find_node(name); node && state.failure_count >= kMaxMemberFailureCount) {
+        return make_error(ErrorCode::internal, "{}: {}. {}", name, state.message, read_log_excerpt(**node));
+      }
+      has_primary |= needs_redundancy ? state.can_commit : state.is_primary;
+      caught_up_count += state.is_caught_up ? 1 : 0;
+      messages += fmt::format("; {}: {}", name, state.message);
+    }
+    if (has_primary && (!needs_redundancy || caught_up_count == members_.nodes().size())) return {};
+    return make_error(ErrorCode::unavailable, "the catalog has no primary; {} members answer{}", states.size(),
+                      messages);
+  }
+
+  Status check_health(const NodeConfig& node) const {
+    const auto response = client_.send({.url = get_node_url(host_.config(), node) + "/healthz", .io_timeout_s = 2});
+    if (response && response->is_success()) return {};
+    return make_error(ErrorCode::unavailable, "{}: {}", node.name,
+                      response ? response->body : response.error().message);
+  }
+
+  Host& host_;
+  const Members members_;
+  const http::Client client_;
+  const std::vector<int> port_descriptors_;
+  std::vector<NodeStatus*> started_nodes_;
+};
+
+}  // namespace
+
+Result<ClusterStatus> start_cluster(const UpOptions& options) {
+  const bool is_local = options.inventory_file.empty();
+  HostPlan plan = FTA_TRY(is_local ? plan_local_cluster(options) : plan_inventory_host(options));
+  FTA_TRY(check_catalog_programs(plan));
+  FTA_TRY(create_synced_directories(plan.directory));
+  const File lock = FTA_TRY(Host::lock(plan.directory));
+  if (is_local && !read_cluster_config(plan.directory)) FTA_TRY(create_secrets(plan.config.secrets_directory));
+  Secrets secrets = FTA_TRY(read_secrets(plan.config.secrets_directory));
+  plan.config.cluster_id = secrets.cluster_id;
+  plan.config.catalog_password = secrets.catalog_password;
+  const auto ports = is_local ? FTA_TRY(assign_ports(plan)) : nullptr;
+
+  Host host = FTA_TRY(Host::create(plan.directory, plan.config, plan.node_names));
+  Startup startup(host, std::move(secrets), ports ? ports->descriptors() : std::vector<int>());
+  if (Status status = startup.run(options); !status) {
+    const Status cleanup = host.stop_nodes(startup.started_nodes());
+    if (!cleanup) status.error().message += "\nStopping the nodes failed too: " + cleanup.error().message;
+    return tl::unexpected(status.error());
+  }
+  host.status() = FTA_TRY(get_cluster_status(plan.directory));
+  FTA_TRY(host.save_status());
+  return host.status();
+}
+
+}  // namespace fta::cluster

@@ -1,0 +1,303 @@
+#include "cluster/supervisor.h"
+
+#include <openssl/crypto.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "cluster/election.h"
+#include "cluster/etcd_member.h"
+#include "cluster/patroni.h"
+#include "cluster/ports.h"
+#include "cluster/process.h"
+#include "common/clock.h"
+#include "http/server.h"
+
+namespace fta::cluster {
+namespace {
+
+constexpr double kUnsettledIntervalS = 0.1;
+constexpr double kSettledIntervalS = 0.5;
+constexpr double kSynchronousStandbyPriorityS = 2;  // Its exclusive time to take a vacant leader key.
+constexpr double kIdleStallTimeoutS = 10;
+constexpr double kClosedStallTimeoutS = 300;  // For a standby that does not accept connections.
+constexpr int kMaxRecoveryFailureCount = 3;
+
+class Supervisor {
+ public:
+  Supervisor(const Members& members, const NodeConfig& node, const MemberDirectory& directory)
+      : members_(members),
+        node_(node),
+        directory_(directory),
+        postgresql_(members, node, directory),
+        etcd_(members, node, directory),
+        election_(members, node, postgresql_, etcd_.client()) {}
+
+  Status handle_request(http::Exchange& exchange);
+  Status run(const std::stop_token& stop);
+
+ private:
+  Status run_programs(const std::stop_token& stop);
+  Result<bool> initialize_if_all_empty();
+  Status prepare_etcd_keys();
+  Status monitor(const std::stop_token& stop);
+  Status react(const EtcdEntry& leader, const EtcdEntry& sync_entry);
+  Status follow_primary(const NodeConfig& primary, const Result<WalState>& own);
+  Status discard_data_if_replaceable(const Error& cause);
+  void update_state(const std::function<void(MemberState&)>& update);
+  void set_message(const std::string& message);
+
+  const Members& members_;
+  const NodeConfig& node_;
+  const MemberDirectory& directory_;
+  Postgresql postgresql_;
+  EtcdMember etcd_;
+  Election election_;
+  pid_t patroni_pid_ = 0;
+  int recovery_failure_count_ = 0;
+  double leader_seen_at_s_ = 0;
+  std::optional<WalState> catch_up_target_;
+  int64_t replayed_lsn_ = 0;
+  double stall_s_ = 0;
+
+  std::mutex mutex_;
+  MemberState state_;  // The fields that are not about etcd.
+};
+
+Status Supervisor::handle_request(http::Exchange& exchange) {
+  const std::string expected = "Bearer " + members_.secrets().supervisor_token;
+  const std::string_view actual = exchange.request().headers.get("Authorization");
+  if (actual.size() != expected.size() || CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) != 0) {
+    return make_error(ErrorCode::unauthenticated, "the supervisor token is missing or wrong");
+  }
+  const std::string body = FTA_TRY(exchange.read_body(4096));
+  const std::string& path = exchange.request().path;
+  if (path == "/report") return exchange.respond_json(election_.make_report());
+  if (path == "/promote") {
+    FTA_TRY(election_.approve_promotion());
+  } else if (path == "/reserve") {
+    election_.record_reservation(FTA_TRY(parse_json<TimelineReservation>(body)));
+  } else if (path == "/force") {
+    election_.force();
+  } else if (path != "/state") {
+    return make_error(ErrorCode::not_found, "unknown path");
+  }
+  MemberState state;
+  update_state([&](const MemberState& current) { state = current; });
+  state.etcd = etcd_.get_state();
+  state.is_caught_up = election_.is_caught_up();
+  return exchange.respond_json(state);
+}
+
+void Supervisor::update_state(const std::function<void(MemberState&)>& update) {
+  const std::lock_guard lock(mutex_);
+  update(state_);
+}
+
+void Supervisor::set_message(const std::string& message) {
+  update_state([&](MemberState& state) {
+    if (std::exchange(state.message, message) != message && !message.empty()) spdlog::info("{}", message);
+  });
+}
+
+Status Supervisor::run(const std::stop_token& stop) {
+  const ProcessTag tag = get_own_tag();
+  do {
+    const Error error = run_programs(stop).error();
+    if (stop.stop_requested()) {
+      if (patroni_pid_ != 0 && is_child_running(patroni_pid_)) ::kill(patroni_pid_, SIGKILL);
+      postgresql_.stop();
+    } else {
+      spdlog::warn("restarting the member: {}", error.message);
+    }
+    FTA_TRY(kill_processes({tag}));
+    etcd_.reset();
+    const bool is_transient = error.code == ErrorCode::unavailable || error.code == ErrorCode::timeout;
+    update_state([&](MemberState& state) {
+      state = {.failure_count = state.failure_count + (is_transient ? 0 : 1), .message = error.message};
+    });
+  } while (sleep_for(0.3, stop));
+  return {};
+}
+
+// Always ends with an error.
+Status Supervisor::run_programs(const std::stop_token& stop) {
+  Status recovery = postgresql_.start();
+  if (postgresql_.is_empty()) election_.set_caught_up(false);
+  FTA_TRY(etcd_.start(stop));
+  if (FTA_TRY(initialize_if_all_empty())) recovery = postgresql_.start();
+  FTA_TRY(etcd_.wait_until_ready(stop));
+  FTA_TRY(prepare_etcd_keys());
+  if (recovery) recovery = postgresql_.wait_for_recovery(stop);
+  if (!recovery) {
+    const bool is_persistent = !stop.stop_requested() && ++recovery_failure_count_ >= kMaxRecoveryFailureCount;
+    return is_persistent ? discard_data_if_replaceable(recovery.error()) : recovery;
+  }
+  recovery_failure_count_ = 0;
+  if (!postgresql_.is_empty()) {
+    const std::string system_id = FTA_TRY(postgresql_.read_control_value("Database system identifier"));
+    FTA_TRY(etcd_.client().change_if({{"initialize", 0}}, "initialize", system_id));
+  }
+  patroni_pid_ = FTA_TRY(start_patroni(members_, node_, directory_));
+  return monitor(stop);
+}
+
+Result<bool> Supervisor::initialize_if_all_empty() {
+  if (node_.name != members_.nodes().front().name || !postgresql_.is_empty()) return false;
+  const auto reports = members_.call_all<MemberReport>("/report");
+  const size_t empty_count =
+      std::count_if(reports.begin(), reports.end(), [](const auto& entry) { return entry.second.is_empty; });
+  if (empty_count < members_.nodes().size()) return false;
+  FTA_TRY(postgresql_.initialize());
+  return true;
+}
+
+Status Supervisor::prepare_etcd_keys() {
+  EtcdClient& etcd = etcd_.client();
+  FTA_TRY(etcd.change_if({}, "config", make_dynamic_configuration(members_)));
+  if (members_.nodes().size() > 1) FTA_TRY(etcd.change_if({{"sync", 0}}, "sync", format_json(SyncState{"(none)"})));
+  // A leader key with this member's name belongs to processes that are dead, so nobody need wait for it to expire.
+  const EtcdEntry leader = FTA_TRY(etcd.get("leader"));
+  if (leader.value == node_.name) FTA_TRY(etcd.change_if({{"leader", leader.revision}}, "leader", std::nullopt));
+  return {};
+}
+
+Status Supervisor::monitor(const std::stop_token& stop) {
+  leader_seen_at_s_ = get_monotonic_s();
+  stall_s_ = 0;
+  bool is_settled = false;
+  do {
+    if (!is_child_running(patroni_pid_)) return make_error(ErrorCode::internal, "Patroni has exited");
+    const auto leader = etcd_.client().get("leader");
+    const auto sync_entry = leader ? etcd_.client().get("sync") : leader;
+    FTA_TRY(etcd_.check(sync_entry.has_value()));
+    if (sync_entry) {
+      FTA_TRY(react(*leader, *sync_entry));
+    } else {
+      update_state([](MemberState& state) { state.is_primary = false; });
+      set_message("etcd has no quorum");
+    }
+    update_state([&](const MemberState& state) {
+      is_settled = election_.is_caught_up() && leader && leader->revision != 0 &&
+                   (leader->value != node_.name || state.can_commit);
+    });
+  } while (sleep_for(is_settled ? kSettledIntervalS : kUnsettledIntervalS, stop));
+  return make_error(ErrorCode::cancelled, "stopping");
+}
+
+Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
+  const auto own = query_wal_state(members_, node_);
+  const bool is_incomplete = !own && postgresql_.needs_more_wal();
+  election_.set_incomplete(is_incomplete);
+  if (is_incomplete || postgresql_.is_empty()) election_.set_caught_up(false);
+  const bool has_sync_standby = parse_json<SyncState>(sync_entry.value).value_or(SyncState()).sync_standby.has_value();
+  update_state([&](MemberState& state) {
+    state.is_primary = leader.value == node_.name && own && own->is_primary;
+    state.can_commit = state.is_primary && (has_sync_standby || members_.nodes().size() == 1);
+    if (election_.is_caught_up()) state.failure_count = 0;
+  });
+
+  if (const NodeConfig* primary = members_.find_node(leader.value)) {
+    leader_seen_at_s_ = get_monotonic_s();
+    set_message("");
+    return primary->name == node_.name ? Status() : follow_primary(*primary, own);
+  }
+  FTA_TRY(initialize_if_all_empty());
+  if (members_.nodes().size() == 1) return {};
+  if (has_sync_standby && get_monotonic_s() < leader_seen_at_s_ + kSynchronousStandbyPriorityS) return {};
+  const Status nomination = election_.nominate_self(sync_entry);
+  if (!nomination) set_message("not leading: " + nomination.error().message);
+  return {};
+}
+
+// Notices when this standby has caught up, and when it never will.
+Status Supervisor::follow_primary(const NodeConfig& primary, const Result<WalState>& own) {
+  const bool has_progressed = own && std::exchange(replayed_lsn_, own->lsn) != own->lsn;
+  if (has_progressed || postgresql_.is_empty() || directory_.contains(Postgresql::kChangeMarker)) stall_s_ = 0;
+  if (has_progressed && election_.is_caught_up()) return {};
+  const auto upstream = query_wal_state(members_, primary);
+  if (!upstream || !upstream->is_primary) return {};
+
+  if (!catch_up_target_ || catch_up_target_->timeline != upstream->timeline) catch_up_target_ = *upstream;
+  const bool is_on_timeline = own && !own->is_primary && own->timeline == upstream->timeline;
+  if (is_on_timeline && own->lsn >= catch_up_target_->lsn && !election_.is_caught_up()) {
+    spdlog::info("caught up with {} on timeline {}", primary.name, own->timeline);
+    election_.set_caught_up(true);
+  }
+  if (election_.is_caught_up()) catch_up_target_.reset();
+
+  // Sums intervals instead of reading the clock, so that a pause does not count.
+  if (is_on_timeline && own->lsn >= upstream->lsn) stall_s_ = 0;
+  if (!own || own->is_replay_idle) stall_s_ += election_.is_caught_up() ? kSettledIntervalS : kUnsettledIntervalS;
+  if (!own && stall_s_ < kClosedStallTimeoutS) return {};
+  if (stall_s_ < kIdleStallTimeoutS) return {};
+  return discard_data_if_replaceable({ErrorCode::unavailable, "the standby cannot follow " + primary.name});
+}
+
+// Returns `cause`, after discarding the data if a primary that holds the leader key can provide a new copy.
+Status Supervisor::discard_data_if_replaceable(const Error& cause) {
+  const NodeConfig* primary = members_.find_node(FTA_TRY(etcd_.client().get("leader")).value);
+  if (primary != nullptr && primary->name != node_.name && FTA_TRY(query_wal_state(members_, *primary)).is_primary) {
+    spdlog::warn("discarding the data, to clone {}: {}", primary->name, cause.message);
+    election_.set_caught_up(false);
+    FTA_TRY(kill_processes({get_own_tag()}));
+    FTA_TRY(postgresql_.discard_data());
+  }
+  return tl::unexpected(cause);
+}
+
+// Keeps the caller's variables for PostgreSQL, etcd, Patroni and proxies from the children.
+void reset_environment(const MemberDirectory& directory) {
+  std::map<std::string, std::string> variables = {{"HOME", directory.get_path(".")}, {"LC_ALL", "C"}};
+  for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "TZ"}) {
+    if (const char* value = std::getenv(name)) variables[name] = value;
+  }
+  variables["GOMAXPROCS"] = "2";
+  ::clearenv();
+  for (const auto& [name, value] : variables) ::setenv(name.c_str(), value.c_str(), 1);
+}
+
+}  // namespace
+
+Status run_catalog_member(const std::filesystem::path& config_path, const std::string& name) {
+  ClusterConfig config = FTA_TRY(load_cluster_config(config_path));
+  Secrets secrets = FTA_TRY(read_secrets(config.secrets_directory));
+  const auto node = std::find_if(config.nodes.begin(), config.nodes.end(), [&](const NodeConfig& candidate) {
+    return candidate.name == name && candidate.role == Role::catalog;
+  });
+  if (node == config.nodes.end()) return make_error(ErrorCode::not_found, "no catalog member is named {}", name);
+  ::umask(077);
+  const MemberDirectory directory = FTA_TRY(MemberDirectory::enter(node->data_directory, config.settings));
+  if (::chdir("/") != 0) return make_system_error("chdir", "/");
+  reset_environment(directory);
+  node->listen_address = FTA_TRY(resolve_address(node->listen_address));  // etcd binds only numeric addresses.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  ::signal(SIGPIPE, SIG_IGN);
+  spdlog::flush_on(spdlog::level::info);
+
+  sigset_t stop_signals;
+  ::sigemptyset(&stop_signals);
+  for (const int signal : {SIGTERM, SIGINT}) ::sigaddset(&stop_signals, signal);
+  ::pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  std::stop_source stop;
+  const std::jthread signal_thread = run_periodically(0.02, [&](const std::stop_token&) {
+    const timespec no_wait{};
+    if (::sigtimedwait(&stop_signals, nullptr, &no_wait) > 0) stop.request_stop();
+  });
+
+  const Members members(config, std::move(secrets));
+  Supervisor supervisor(members, *node, directory);
+  const auto server =
+      FTA_TRY(http::Server::start({.listen_address = node->listen_address,
+                                   .port = node->port + kSupervisorPort,
+                                   .max_connections = 1024,
+                                   .tls_certificate_file = config.settings.tls_certificate_file,
+                                   .tls_key_file = config.settings.tls_key_file,
+                                   .allow_plaintext = config.settings.allow_plaintext},
+                                  [&](http::Exchange& exchange) { return supervisor.handle_request(exchange); }));
+  return supervisor.run(stop.get_token());
+}
+
+}  // namespace fta::cluster
