@@ -1,0 +1,49 @@
+# `make test PRESET=asan` (or tsan) runs the tests under a sanitizer.
+PRESET ?= test
+PYTHON := /usr/bin/python3
+CORE_COUNT := $(shell nproc)
+# A system test runs a whole cluster, but mostly waits.
+TEST_WORKER_COUNT ?= $(shell expr $(CORE_COUNT) / 3 + 1)
+CXX_FILES := $(sort $(wildcard src/*/*.h src/*/*.cc src/*/*/*.h src/*/*/*.cc))
+PYTHON_PROGRAMS := $(wildcard bench/*.py tools/*.py)
+
+.PHONY: build demo test test-build lint unit-test system-test format packages test-packages clean
+.NOTPARALLEL:
+
+build: packages
+	cmake --preset release --log-level=WARNING
+	cmake --build build/release --parallel $(CORE_COUNT)
+
+demo: build
+	build/release/bin/fta-bench demo
+
+test: lint unit-test system-test
+
+test-build: test-packages
+	cmake --preset $(PRESET) --log-level=WARNING
+	cmake --build build/$(PRESET) --parallel $(CORE_COUNT)
+
+lint: test-packages
+	clang-format --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m flake8
+	$(if $(PYTHON_PROGRAMS),$(PYTHON) -m mypy $(PYTHON_PROGRAMS))
+	cmake --preset test --log-level=WARNING
+	printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -n 1 -P $(CORE_COUNT) clang-tidy --quiet -p build/test
+
+unit-test: test-build
+	ctest --test-dir build/$(PRESET) --output-on-failure --parallel $(CORE_COUNT)
+
+system-test: test-build
+	FTA_BIN_DIRECTORY=build/$(PRESET)/bin $(PYTHON) -m pytest -n $(TEST_WORKER_COUNT) --durations=10 $(PYTEST_ARGUMENTS)
+
+format:
+	clang-format -i $(CXX_FILES)
+
+packages:
+	@tools/install-packages tools/packages.txt
+
+test-packages:
+	@tools/install-packages tools/packages.txt tools/test-packages.txt
+
+clean:
+	rm -rf build
