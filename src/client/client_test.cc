@@ -1,0 +1,157 @@
+// The client against scripted servers, for the failures that a real cluster does not produce on demand.
+#include "client/client.h"
+
+#include <gmock/gmock.h>
+
+#include <mutex>
+
+#include "http/server.h"
+
+namespace fta::client {
+namespace {
+
+using testing::ElementsAre;
+
+std::string format_digest(std::string_view content) { return fmt::format("adler32={:08x}", compute_adler32(content)); }
+
+http::Handler answer_with_error(ErrorCode code) {
+  return [code](http::Exchange&) -> Status { return make_error(code, "scripted"); };
+}
+
+// Serves the requested range of `content`, and closes the connection after `max_bytes`.
+http::Handler serve_content(const std::string& content, const std::string& etag, size_t max_bytes = SIZE_MAX) {
+  return [=](http::Exchange& exchange) -> Status {
+    const std::string range(exchange.request().headers.get("Range"));
+    const size_t offset = range.empty() ? 0 : std::stoul(range.substr(strlen("bytes=")));
+    const http::Headers headers{{"ETag", etag}, {"Digest", format_digest(content)}};
+    FTA_TRY(exchange.begin_response(offset == 0 ? 200 : 206, headers, content.size() - offset));
+    return exchange.write(std::string_view(content).substr(offset, max_bytes));
+  };
+}
+
+http::Handler store_content(const std::string& suffix = "") {
+  return [=](http::Exchange& exchange) -> Status {
+    return exchange.respond({201, {{"Digest", format_digest(FTA_TRY(exchange.read_body()) + suffix)}}});
+  };
+}
+
+class ClientTest : public testing::Test {
+ protected:
+  // Request N is answered by script_[N], whichever of the two servers receives it.
+  ClientTest() {
+    ClientOptions options{.token = "secret"};
+    for (auto& server : servers_) {
+      server = http::Server::start({}, [this](http::Exchange& exchange) {
+                 return take_handler(exchange.request())(exchange);
+               }).value();
+      options.endpoints.push_back(fmt::format("http://127.0.0.1:{}", server->get_port()));
+    }
+    endpoint_ = options.endpoints.front();
+    client_ = std::make_unique<Client>(options);
+  }
+
+  http::Handler take_handler(const http::Request& request) {
+    const std::lock_guard lock(mutex_);
+    requests_.push_back(request);
+    return script_[std::min(requests_.size(), script_.size()) - 1];
+  }
+
+  std::vector<std::string> get_header_values(std::string_view name) {
+    const std::lock_guard lock(mutex_);
+    std::vector<std::string> values;
+    for (const http::Request& request : requests_) values.emplace_back(request.headers.get(name));
+    return values;
+  }
+
+  Result<FileDigest> upload(const CallOptions& options = {}) {
+    const auto source = [this](int64_t offset, std::span<char> buffer) -> Status {
+      content_.copy(buffer.data(), buffer.size(), offset);
+      return {};
+    };
+    return client_->put_file({"/file", std::ssize(content_), source}, options);
+  }
+
+  Result<std::string> download(const std::string& prefix = "") {
+    std::string received = prefix;
+    const auto sink = [&](int64_t offset, std::string_view data) -> Status {
+      received.resize(offset);
+      received += data;
+      return {};
+    };
+    FTA_TRY(client_->get_file({"/file", sink, std::ssize(prefix), compute_adler32(prefix)}));
+    return received;
+  }
+
+  static constexpr size_t kHalf = 1 << 20;
+  const std::string content_ = std::string(kHalf, 'a') + std::string(kHalf, 'b');
+  std::vector<http::Handler> script_;
+  std::mutex mutex_;
+  std::vector<http::Request> requests_;
+  std::array<std::unique_ptr<http::Server>, 2> servers_;
+  std::string endpoint_;
+  std::unique_ptr<Client> client_;
+};
+
+TEST_F(ClientTest, UploadRetriesOnAnotherNodeUnderOneKey) {
+  script_ = {answer_with_error(ErrorCode::buffer_full), answer_with_error(ErrorCode::timeout), store_content()};
+  std::vector<ErrorCode> codes;
+  const auto record_error = [&](const Error& error, int) { return codes.emplace_back(error.code), true; };
+  EXPECT_EQ(upload({.on_attempt_error = record_error}).value().adler32, compute_adler32(content_));
+  EXPECT_THAT(codes, ElementsAre(ErrorCode::buffer_full, ErrorCode::timeout));
+  const auto keys = get_header_values("Idempotency-Key");
+  EXPECT_THAT(keys, testing::AllOf(testing::SizeIs(3), testing::Each(keys[0]), testing::Each(testing::SizeIs(32))));
+  EXPECT_NE(get_header_values("Host")[0], get_header_values("Host")[1]);
+}
+
+TEST_F(ClientTest, UploadDetectsAnotherStoredChecksum) {
+  script_ = {store_content("extra")};
+  EXPECT_EQ(upload().error().code, ErrorCode::digest_mismatch);
+}
+
+TEST_F(ClientTest, PermanentErrorIsNotRetried) {
+  script_ = {answer_with_error(ErrorCode::permission_denied), store_content()};
+  EXPECT_EQ(upload().error().code, ErrorCode::permission_denied);
+}
+
+TEST_F(ClientTest, TimeoutReturnsTheLastError) {
+  script_ = {answer_with_error(ErrorCode::buffer_full)};
+  EXPECT_EQ(upload({.timeout_s = 0}).error().code, ErrorCode::buffer_full);
+  EXPECT_EQ(get_header_values("Host").size(), 1);
+  EXPECT_EQ(upload({.timeout_s = 0.1}).error().code, ErrorCode::buffer_full);
+}
+
+TEST_F(ClientTest, DownloadResumesAfterATruncatedResponse) {
+  script_ = {serve_content(content_, "1", kHalf), serve_content(content_, "1")};
+  EXPECT_TRUE(download() == content_);
+  EXPECT_THAT(get_header_values("Range"), ElementsAre("", "bytes=1048576-"));
+}
+
+TEST_F(ClientTest, DownloadRestartsIfTheFileWasReplaced) {
+  const std::string replacement(2 * kHalf, 'c');
+  script_ = {serve_content(content_, "1", kHalf), serve_content(replacement, "2")};
+  EXPECT_TRUE(download() == replacement);
+}
+
+TEST_F(ClientTest, DownloadRestartsIfTheResumedPrefixIsWrong) {
+  script_ = {serve_content(content_, "1")};
+  EXPECT_TRUE(download("wrong") == content_);
+  EXPECT_THAT(get_header_values("Range"), ElementsAre("bytes=5-", ""));
+}
+
+TEST_F(ClientTest, RedirectDoesNotReceiveTheToken) {
+  const http::Response redirect{307, {{"Location", endpoint_ + "/file?signature=1"}}};
+  script_ = {[=](http::Exchange& exchange) { return exchange.respond(redirect); }, serve_content(content_, "1")};
+  EXPECT_TRUE(download() == content_);
+  EXPECT_THAT(get_header_values("Authorization"), ElementsAre("Bearer secret", ""));
+}
+
+TEST(SplitPaths, RespectsTheLimitsOnCountAndBytes) {
+  EXPECT_THAT(split_paths({}), testing::IsEmpty());
+  const std::vector<std::string> short_paths(kMaxBulkPaths + 1, "/a");
+  EXPECT_THAT(split_paths(short_paths), ElementsAre(testing::SizeIs(kMaxBulkPaths), testing::SizeIs(1)));
+  const std::vector<std::string> long_paths(5000, std::string(4096, 'a'));
+  EXPECT_THAT(split_paths(long_paths), ElementsAre(testing::SizeIs(4096), testing::SizeIs(904)));
+}
+
+}  // namespace
+}  // namespace fta::client
