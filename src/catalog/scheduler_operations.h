@@ -90,6 +90,9 @@ struct LibraryCost {
   FTA_FIELDS(LibraryCost, library_id, read_cost)
 };
 
+// The largest stage request whose jobs are interactive.
+constexpr int64_t kSmallRequestFileCount = 10;
+
 // A decision that no longer applies is skipped; the next view shows what took effect.
 struct ApplyDecisions {
   FTA_OPERATION(apply_decisions, single, Empty)
@@ -100,8 +103,11 @@ struct ApplyDecisions {
   std::vector<TapeId> rerouted_tape_ids;  // Moves up to 2,000 of each tape's recalls to other usable copies.
   std::vector<LibraryCost> library_costs;
   std::optional<std::vector<std::string>> blocked_users;  // If set, replaces the users whose recalls must wait.
+  // Replaces the tapes whose read mounts serve only the jobs of small requests, for as long as they have any.
+  std::vector<TapeId> expedited_tape_ids;
+  int64_t small_request_file_count = kSmallRequestFileCount;
   FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, rerouted_tape_ids, library_costs,
-             blocked_users)
+             blocked_users, expedited_tape_ids, small_request_file_count)
 };
 
 }  // namespace fta::catalog

@@ -196,7 +196,8 @@ struct RecallJob {
   FTA_FIELDS(RecallJob, segment, space_class)
 };
 
-// The mount's queue from `start_position` on, in position order, less the jobs of blocked users. A job stays queued
+// The mount's queue from `start_position` on, in position order, less the jobs of blocked users, and of
+// large requests while the tape is expedited. A job stays queued
 // until a buffer node publishes its file, so the caller skips the jobs that it has in progress.
 struct GetRecallJobs {
   FTA_OPERATION(get_recall_jobs, batched, std::vector<RecallJob>)

@@ -101,10 +101,14 @@ struct TapeSettings {
              library_scan_interval_s)
 };
 
+// fifo and cta are baselines for comparison; see docs/scheduling.md.
+BOOST_DEFINE_ENUM_CLASS(SchedulingPolicy, adaptive, fifo, cta)
+
 struct SchedulerSettings {
+  SchedulingPolicy scheduling_policy = SchedulingPolicy::adaptive;
   double reclaim_deadline_s = 90 * 86'400;
   double tape_verify_interval_s = 365 * 86'400;  // Zero: never.
-  FTA_FIELDS(SchedulerSettings, reclaim_deadline_s, tape_verify_interval_s)
+  FTA_FIELDS(SchedulerSettings, scheduling_policy, reclaim_deadline_s, tape_verify_interval_s)
 };
 
 struct MaintenanceSettings {

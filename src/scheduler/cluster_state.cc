@@ -12,6 +12,17 @@ using catalog::QueueKind;
 constexpr double kFileOverheadS = 0.002;
 constexpr double kMinCycleS = 0.5;
 
+// The baselines share the assignment of drives with the default policy, less its optimizations.
+Tuning adapt_tuning(SchedulingPolicy policy, Tuning tuning) {
+  if (policy == SchedulingPolicy::adaptive) return tuning;
+  tuning.loaded_tape_factor = 1;
+  tuning.empty_drive_share = 0;
+  tuning.library_cost_scale = 0;
+  tuning.should_steal_reads = false;
+  tuning.should_expedite_reads = false;
+  return tuning;
+}
+
 }  // namespace
 
 DriveModel::DriveModel(const TapeSettings& tape_settings)
@@ -45,7 +56,9 @@ BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes) {
 }
 
 ClusterState::ClusterState(const Settings& cluster_settings, const Tuning& policy_tuning)
-    : settings(cluster_settings), tuning(policy_tuning), model(cluster_settings) {}
+    : settings(cluster_settings),
+      tuning(adapt_tuning(cluster_settings.scheduling_policy, policy_tuning)),
+      model(cluster_settings) {}
 
 void ClusterState::apply_view(catalog::SchedulerView view) {
   // The ingest rate is an exponential average of the growth of the queued, claimed and recorded bytes.
@@ -64,6 +77,16 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
   for (const catalog::TapeInfo& tape : view.tapes) apply_tape(tape, rate_weight);
   for (const QueueSummary& queue : view.queues) apply_queue(queue, rate_weight);
   apply_drives(std::move(view.drives));
+  user_drive_count = std::lerp(count_user_drives(), user_drive_count, view.is_snapshot ? 0 : std::pow(decay, 0.25));
+}
+
+int ClusterState::count_user_drives() const {
+  return std::ranges::count_if(drives, [&](const DriveInfo& drive) {
+    if (!drive.mount) return false;
+    if (drive.mount->kind == MountKind::write) return !drive.mount->is_repack;
+    const auto queues = recall_queues.find(drive.mount->tape_id);
+    return queues != recall_queues.end() && (queues->second.size() > 1 || !queues->second.front().user.empty());
+  });
 }
 
 void ClusterState::apply_tape(const catalog::TapeInfo& info, double rate_weight) {

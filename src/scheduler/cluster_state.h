@@ -79,6 +79,7 @@ class ClusterState {
   double now_s = 0;
   BufferState buffer;
   int usable_drive_count = 0;
+  double user_drive_count = 0;  // The average number of drives that ingest and users' recalls hold.
   std::vector<DriveInfo> drives;
   std::unordered_map<TapeId, TapeState> tapes;
   std::map<PoolId, PoolState> pools;
@@ -89,6 +90,7 @@ class ClusterState {
  private:
   void apply_tape(const catalog::TapeInfo& info, double rate_weight);
   void apply_queue(const QueueSummary& queue, double rate_weight);
+  int count_user_drives() const;
   void apply_drives(std::vector<DriveInfo> new_drives);
 
   std::vector<TapeState*> held_tapes_;

@@ -14,8 +14,9 @@ constexpr double kBackgroundPriority = 0.02;
 struct Demand {
   MountKind kind = MountKind::read;
   bool is_repack = false;
-  const TapeState* tape = nullptr;  // Null for a new write mount, which gets its tape together with its drive.
-  PoolId pool_id;                   // Write mounts only.
+  const TapeState* tape = nullptr;      // Null for a new write mount, which gets its tape together with its drive.
+  PoolId pool_id;                       // Write mounts only.
+  const QueueSummary* queue = nullptr;  // Read mounts only.
   bool is_running = false;
   // The wait so far, as a fraction of what its class should wait at most. Zero: a running mount that is surplus.
   double priority = 0;

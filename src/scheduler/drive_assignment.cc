@@ -8,8 +8,6 @@
 namespace fta::scheduler {
 namespace {
 
-constexpr double kRepackBufferShare = 0.25;
-
 // The drive-seconds that giving an idle drive to another tape costs, now and later.
 double get_unload_cost_s(const ClusterState& state, const DriveInfo& drive) {
   const TapeState* tape = state.find_tape(drive.loaded_tape_id);
@@ -35,13 +33,13 @@ class DriveAssigner {
     const BufferState& buffer = state.buffer;
     room_bytes_ = {buffer.recall_available_bytes,
                    std::min<int64_t>(buffer.repack_available_bytes,
-                                     kRepackBufferShare * buffer.capacity_bytes - buffer.repack_bytes)};
+                                     state.tuning.repack_buffer_share * buffer.capacity_bytes - buffer.repack_bytes)};
   }
 
   Assignment assign(const std::vector<Demand>& demands) && {
     for (const Demand& demand : rank_new_demands(demands)) {
       if (demand.tape != nullptr && served_tapes_.contains(demand.tape)) continue;
-      // A class with no running read may start one, since make_read_demand has seen room for one file.
+      // A class with no running read may start one, since list_read_demands has seen room for one file.
       if (demand.kind == MountKind::read && has_read_[demand.is_repack] && room_bytes_[demand.is_repack] <= 0) continue;
       if (demand.kind == MountKind::write) {
         assign_write(demand);
@@ -82,6 +80,7 @@ class DriveAssigner {
   }
 
   void record_mount(const Demand& demand, const TapeState& tape) {
+    if (demand.is_running && demand.kind != MountKind::read) return;  // Reads of its tape remain unserved.
     if (!served_tapes_.insert(&tape).second || demand.kind != MountKind::read) return;
     room_bytes_[demand.is_repack] -= demand.landing_bytes;
     has_read_[demand.is_repack] = true;

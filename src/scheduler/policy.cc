@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scheduler/baseline_demands.h"
 #include "scheduler/read_demands.h"
 #include "scheduler/write_demands.h"
 
@@ -46,6 +47,18 @@ std::vector<catalog::LibraryCost> compute_library_costs(const ClusterState& stat
   return costs;
 }
 
+// Returns the tapes on which an interactive job would otherwise wait for a long sweep.
+std::vector<TapeId> select_expedited_tapes(const ClusterState& state, const std::vector<Demand>& demands) {
+  std::set<TapeId> tape_ids;
+  for (const Demand& demand : demands) {
+    if (demand.kind == MountKind::read && demand.is_running && is_interactive(*demand.queue) &&
+        demand.remaining_s > state.model.cycle_s) {
+      tape_ids.insert(demand.tape->tape_id);
+    }
+  }
+  return {tape_ids.begin(), tape_ids.end()};
+}
+
 // Stops the reads that only blocked users need, and the writes that would make a tape too long to repack in time.
 void stop_harmful_mounts(const ClusterState& state, const ReclaimPlan& plan, catalog::ApplyDecisions& decisions) {
   const auto is_blocked = [&](const QueueSummary& queue) {
@@ -76,15 +89,21 @@ catalog::ApplyDecisions Policy::decide(const ClusterState& state) {
   }
   decisions.blocked_users = select_blocked_users(state);
 
+  const bool is_adaptive = state.settings.scheduling_policy == SchedulingPolicy::adaptive;
   std::vector<Demand> demands;
-  add_read_demands(state, plan_, *decisions.blocked_users, fair_share_, demands);
-  add_write_demands(state, plan_, fair_share_, demands);
+  if (is_adaptive) {
+    add_read_demands(state, plan_, *decisions.blocked_users, fair_share_, demands);
+    add_write_demands(state, plan_, fair_share_, demands);
+    fair_share_.finish_tick();
+  } else {
+    add_baseline_demands(state, *decisions.blocked_users, demands);
+  }
   add_upkeep_demands(state, plan_, demands);
-  fair_share_.finish_tick();
 
   const Assignment assignment = assign_drives(state, demands);
   decisions.mounts = assignment.mounts;
-  decisions.stopped_mount_ids = select_preemptions(state, demands, assignment);
+  if (is_adaptive) decisions.stopped_mount_ids = select_preemptions(state, demands, assignment);
+  if (state.tuning.should_expedite_reads) decisions.expedited_tape_ids = select_expedited_tapes(state, demands);
   decisions.library_costs = compute_library_costs(state, assignment);
   stop_harmful_mounts(state, plan_, decisions);
   unload_tapes(state, assignment, decisions);

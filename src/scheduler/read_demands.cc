@@ -12,12 +12,31 @@ constexpr double kMaxRepairPriority = 0.3;
 
 // The wait that the oldest job will have had, relative to the target. Long queues count at most half the target of
 // their service time, so that they go first among equally old ones and cannot pass overdue ones.
-double get_read_priority(const ClusterState& state, const QueueSummary& queue, const Demand& demand,
-                         double target_wait_s) {
+double get_read_priority(const ClusterState& state, const Demand& demand, double target_wait_s) {
+  const QueueSummary& queue = *demand.queue;
   const double service_s = demand.remaining_s + state.model.cycle_s / 2;
   const double efficiency = state.model.get_transfer_s(queue.byte_count, queue.job_count) / service_s;
   const double wait_s = state.get_age_s(queue.oldest_at_s) + std::min(service_s, target_wait_s / 2);
   return wait_s / target_wait_s * (1 + 0.1 * efficiency);
+}
+
+Demand make_read_demand(const ClusterState& state, const TapeState& tape, const QueueSummary& queue,
+                        const std::vector<QueueSummary>& queues) {
+  const DriveModel& model = state.model;
+  Demand demand{.is_repack = queue.user.empty(), .tape = &tape, .queue = &queue};
+  const int64_t mean_file_bytes = queue.byte_count / queue.job_count;
+  demand.is_running = tape.has_mount() && tape.drive->mount->kind == MountKind::read;
+  const int64_t lead_bytes = state.tuning.landing_cycles * model.cycle_s * model.timings.drive_rate_bytes_per_s;
+  demand.landing_bytes = std::clamp(lead_bytes, mean_file_bytes, queue.byte_count);
+  const bool is_loaded = tape.drive != nullptr && tape.drive->loaded_tape_id == tape.tape_id;
+  demand.remaining_s = is_loaded ? 0 : model.timings.mount_s;
+  int64_t max_position = 0;
+  for (const QueueSummary& other : queues) {
+    demand.remaining_s += model.get_transfer_s(other.byte_count, other.job_count);
+    max_position = std::max(max_position, other.max_position);
+  }
+  demand.remaining_s += model.get_locate_s(max_position - (is_loaded ? tape.drive->head_position : 0), tape);
+  return demand;
 }
 
 }  // namespace
@@ -41,26 +60,24 @@ std::vector<std::string> select_blocked_users(const ClusterState& state) {
   return blocked_users;
 }
 
-std::optional<Demand> make_read_demand(const ClusterState& state, const TapeState& tape, const QueueSummary& queue,
-                                       const std::vector<QueueSummary>& queues) {
-  const DriveModel& model = state.model;
-  Demand demand{.is_repack = queue.user.empty(), .tape = &tape};
-  const int64_t mean_file_bytes = queue.byte_count / queue.job_count;
-  const int64_t room_bytes = demand.is_repack ? state.buffer.max_repack_file_bytes : state.buffer.max_recall_file_bytes;
-  if (!state.is_mountable(tape) || mean_file_bytes > room_bytes) return std::nullopt;
+bool is_interactive(const QueueSummary& queue) {
+  return queue.min_request_file_count <= catalog::kSmallRequestFileCount;
+}
 
-  demand.is_running = tape.has_mount() && tape.drive->mount->kind == MountKind::read;
-  const int64_t cycle_bytes = model.cycle_s * model.timings.drive_rate_bytes_per_s;
-  demand.landing_bytes = std::clamp(cycle_bytes, mean_file_bytes, queue.byte_count);
-  const bool is_loaded = tape.drive != nullptr && tape.drive->loaded_tape_id == tape.tape_id;
-  demand.remaining_s = is_loaded ? 0 : model.timings.mount_s;
-  int64_t max_position = 0;
-  for (const QueueSummary& other : queues) {
-    demand.remaining_s += model.get_transfer_s(other.byte_count, other.job_count);
-    max_position = std::max(max_position, other.max_position);
+std::vector<Demand> list_read_demands(const ClusterState& state, const std::vector<std::string>& blocked_users) {
+  std::vector<Demand> demands;
+  for (const auto& [tape_id, queues] : state.recall_queues) {
+    const TapeState* tape = state.find_tape(tape_id);
+    if (tape == nullptr || !state.is_mountable(*tape)) continue;
+    for (const QueueSummary& queue : queues) {
+      const int64_t room_bytes =
+          queue.user.empty() ? state.buffer.max_repack_file_bytes : state.buffer.max_recall_file_bytes;
+      if (queue.byte_count / queue.job_count > room_bytes || std::ranges::binary_search(blocked_users, queue.user))
+        continue;
+      demands.push_back(make_read_demand(state, *tape, queue, queues));
+    }
   }
-  demand.remaining_s += model.get_locate_s(max_position - (is_loaded ? tape.drive->head_position : 0), tape);
-  return demand;
+  return demands;
 }
 
 void add_read_demands(const ClusterState& state, const ReclaimPlan& plan, const std::vector<std::string>& blocked_users,
@@ -71,20 +88,15 @@ void add_read_demands(const ClusterState& state, const ReclaimPlan& plan, const 
   std::map<std::string_view, std::vector<Demand>> interactive_demands;
   std::map<std::string_view, std::vector<Demand>> bulk_demands;
   std::vector<Demand> repack_demands;
-  for (const auto& [tape_id, queues] : state.recall_queues) {
-    const TapeState* tape = state.find_tape(tape_id);
-    for (const QueueSummary& queue : queues) {
-      if (tape == nullptr || std::ranges::binary_search(blocked_users, queue.user)) continue;
-      std::optional<Demand> demand = make_read_demand(state, *tape, queue, queues);
-      if (!demand) continue;
-      const bool is_interactive = queue.min_request_file_count <= tuning.interactive_file_count;
-      demand->priority = get_read_priority(state, queue, *demand, is_interactive ? interactive_wait_s : bulk_wait_s);
-      if (demand->is_repack) {
-        demand->priority = std::max(plan.get_priority(tape_id), std::min(demand->priority / 4, kMaxRepairPriority));
-        repack_demands.push_back(*demand);
-      } else {
-        (is_interactive ? interactive_demands : bulk_demands)[queue.user].push_back(*demand);
-      }
+  for (Demand& demand : list_read_demands(state, blocked_users)) {
+    const bool is_small = is_interactive(*demand.queue);
+    demand.priority = get_read_priority(state, demand, is_small ? interactive_wait_s : bulk_wait_s);
+    if (demand.is_repack) {
+      demand.priority =
+          std::max(plan.get_priority(demand.tape->tape_id), std::min(demand.priority / 4, kMaxRepairPriority));
+      repack_demands.push_back(demand);
+    } else {
+      (is_small ? interactive_demands : bulk_demands)[demand.queue->user].push_back(demand);
     }
   }
 

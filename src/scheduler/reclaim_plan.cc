@@ -1,13 +1,13 @@
 #include "scheduler/reclaim_plan.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fta::scheduler {
 namespace {
 
 constexpr double kMostlyDeadRatio = 2.0 / 3;
 constexpr double kShortageDeadRatio = 0.1;
-constexpr double kStartPriority = 0.45;  // Repack starts when it needs this fraction of the time left.
 constexpr double kMaxPriority = 3;
 constexpr double kSafetyMargin = 0.15;  // The fraction of the deadline that the plan leaves unused.
 constexpr double kShortagePriority = 0.8;
@@ -54,6 +54,17 @@ double get_time_left_s(const ClusterState& state, double deadline_at_s) {
   return deadline_at_s - kSafetyMargin * state.settings.reclaim_deadline_s - state.now_s;
 }
 
+// The drives that users leave, or that the buffer can serve: each holds up to half a cycle of its transfer there.
+double estimate_repack_drives(const ClusterState& state) {
+  const BufferState& buffer = state.buffer;
+  const double buffer_bytes = std::min<double>(buffer.repack_available_bytes + buffer.repack_bytes,
+                                               state.tuning.repack_buffer_share * buffer.capacity_bytes);
+  const double buffered_count = std::max(1.0, 2 * state.model.get_transfer_s(buffer_bytes) / state.model.cycle_s);
+  const double drive_count = std::max(1, state.usable_drive_count);
+  return std::min(buffered_count,
+                  std::max(state.tuning.repack_share * drive_count, drive_count - state.user_drive_count));
+}
+
 // Returns the tasks, earliest deadline first. Twins have the same deadline and size, so they are adjacent.
 std::vector<ReclaimTask> list_reclaim_tasks(const ClusterState& state) {
   std::vector<ReclaimTask> tasks;
@@ -63,26 +74,23 @@ std::vector<ReclaimTask> list_reclaim_tasks(const ClusterState& state) {
   std::ranges::sort(tasks, {}, [](const ReclaimTask& task) {
     return std::tuple(task.deadline_at_s, -task.tape->live_bytes, task.tape->tape_id);
   });
-  // Each drive keeps about two cycles of its transfer in the buffer.
-  const double buffered_drive_count =
-      state.model.get_transfer_s(state.buffer.repack_available_bytes + state.buffer.repack_bytes) / state.model.cycle_s;
-  const double drive_count =
-      std::max(state.tuning.repack_share,
-               std::min(state.tuning.repack_share * state.usable_drive_count, std::max(1.0, buffered_drive_count)));
+  const double drive_count = estimate_repack_drives(state);
+  const double transfer_count = 1 + 1.0 / state.settings.tape_copies;  // The copies of a file share one read.
   double work_s = 0;
   for (ReclaimTask& task : tasks) {
     if (task.tape->is_disabled) continue;
     const bool is_repack = needs_repack(*task.tape) && task.tape->live_file_count > 0;
     const double latency_s = is_repack ? get_repack_latency_s(state, *task.tape) : 2 * state.model.cycle_s;
     const double time_left_s = std::max(1e-3, get_time_left_s(state, task.deadline_at_s));
-    work_s += state.model.cycle_s + (is_repack ? 2 * get_live_s(state, *task.tape) : 0);
+    work_s += state.model.cycle_s + (is_repack ? transfer_count * get_live_s(state, *task.tape) : 0);
     task.own_priority = std::min(kMaxPriority, latency_s / time_left_s);
     task.priority = std::min(kMaxPriority, (work_s / drive_count + 3 * state.model.cycle_s) / time_left_s);
   }
   double later_priority = 0;
   for (auto task = tasks.rbegin(); task != tasks.rend(); ++task) {
-    later_priority = std::max(later_priority * (1 - 1e-4), task->priority);
-    task->priority = std::max(later_priority, task->own_priority);
+    later_priority = std::max(later_priority, task->priority);
+    // The increment keeps equal priorities in deadline order.
+    task->priority = std::max(later_priority, task->own_priority) + 1e-7 * (task - tasks.rbegin());
   }
   return tasks;
 }
@@ -194,10 +202,13 @@ PoolSpace measure_pool_space(const PoolState& pool) {
 
 bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles) {
   if (tape.is_scratch) return true;
+  const double time_left_s = get_time_left_s(state, get_deadline_at_s(state, tape));
+  const bool is_repacked_before_full =
+      tape.dead_bytes > 0 && state.model.get_transfer_s(tape.get_free_bytes()) > time_left_s;
+  if (is_repacked_before_full && state.tuning.should_close_dirty_tapes) return false;
   const double latency_s = get_repack_latency_s(state, tape) + write_cycles * state.model.cycle_s;
   // A deadline that no tape could meet must not cut every tape short.
-  return get_live_s(state, tape) < state.model.cycle_s ||
-         latency_s < 0.7 * get_time_left_s(state, get_deadline_at_s(state, tape));
+  return get_live_s(state, tape) < state.model.cycle_s || latency_s < 0.7 * time_left_s;
 }
 
 double ReclaimPlan::get_priority(TapeId tape_id) const {
@@ -219,12 +230,13 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
   for (const ReclaimTask& task : tasks) {
     const TapeState& tape = *task.tape;
     const bool is_late = get_time_left_s(state, task.deadline_at_s) < kSafetyMargin * state.settings.reclaim_deadline_s;
-    if (tape.dead_bytes > 0 && (task.priority >= kStartPriority || is_late)) {
-      starter.try_start(tape, task.own_priority >= kStartPriority ? 4 : 2);
+    if (tape.dead_bytes > 0 && (task.priority >= state.tuning.repack_start_priority || is_late)) {
+      starter.try_start(tape, task.own_priority >= state.tuning.repack_start_priority ? 4 : 2);
     }
     if (needs_erase(tape)) plan.erase_tape_ids.push_back(tape.tape_id);
     if (!needs_erase(tape) && !tape.is_repacking) continue;
-    double priority = std::max(task.priority, is_late ? kStartPriority : 0);
+    // Work that is on schedule yields to users; it overtakes them as it falls behind.
+    double priority = std::pow(std::max(task.priority, is_late ? 1.0 : 0.0), 2) * state.tuning.repack_priority_factor;
     if (tape.is_repacking) {
       const bool is_needed_now = tape.intact_length || is_short_of_scratch(starter.get_space(tape.pool_id));
       priority = std::max(priority, is_needed_now ? kShortagePriority : 0);

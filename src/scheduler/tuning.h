@@ -12,7 +12,6 @@ struct Tuning {
   double interactive_wait_cycles = 2.2;
   double bulk_wait_cycles = 7.5;
   double ingest_wait_cycles = 0.8;
-  int interactive_file_count = 10;  // The largest request that is interactive.
 
   // A claimant that holds more than its share has a priority under 1, however long its jobs have waited.
   double interactive_share = 0.25;  // Per user.
@@ -29,12 +28,26 @@ struct Tuning {
   double write_interrupt_priority = 0.6;  // A read from this priority on stops the write mount of its own tape.
   double empty_drive_share = 0.1;         // Idle tapes are unloaded ahead of need until this share is empty.
   double library_cost_scale = 20;         // Zero: new recalls ignore the libraries' load.
+  bool should_expedite_reads = true;      // Interactive jobs pass the other jobs of their tape.
   bool should_steal_reads = true;         // Moves waiting recalls to the other copy while its library has idle drives.
-  double repack_share = 0.3;              // The share of the drives that the reclaim plan counts on.
-  FTA_FIELDS(Tuning, interactive_wait_cycles, bulk_wait_cycles, ingest_wait_cycles, interactive_file_count,
-             interactive_share, bulk_share, ingest_share, write_horizon_cycles, rate_window_cycles, loaded_tape_factor,
-             preemption_factor, urgent_priority, short_quantum_cycles, long_quantum_cycles, write_interrupt_priority,
-             empty_drive_share, library_cost_scale, should_steal_reads, repack_share)
+  double repack_share = 0.3;              // Of the drives; the least that the reclaim plan counts on.
+  double repack_start_priority = 0.7;     // Repack starts when it needs this fraction of the time left.
+  double repack_priority_factor = 0.3;    // The priority of reclaim work that is just on schedule.
+  double repack_buffer_share = 0.35;      // Repack reads start only while repack holds less of the buffer.
+  double landing_cycles = 0.25;           // A read counts this much of its transfer against the free buffer space.
+  bool should_close_dirty_tapes = true;   // Stops appending to a tape that must be repacked before it would be full.
+
+  // The cta baseline: the work and the age from which a queue may mount, and whether small requests have a mount
+  // policy of higher priority.
+  double cta_threshold_cycles = 0.5;
+  double cta_age_cycles = 0.1;
+  bool is_cta_interactive_first = true;
+  FTA_FIELDS(Tuning, interactive_wait_cycles, bulk_wait_cycles, ingest_wait_cycles, interactive_share, bulk_share,
+             ingest_share, write_horizon_cycles, rate_window_cycles, loaded_tape_factor, preemption_factor,
+             urgent_priority, short_quantum_cycles, long_quantum_cycles, write_interrupt_priority, empty_drive_share,
+             library_cost_scale, should_expedite_reads, should_steal_reads, repack_priority_factor, repack_share,
+             repack_start_priority, repack_buffer_share, landing_cycles, should_close_dirty_tapes, cta_threshold_cycles,
+             cta_age_cycles, is_cta_interactive_first)
 };
 
 }  // namespace fta::scheduler

@@ -69,9 +69,9 @@ void add_write_demands(const ClusterState& state, const ReclaimPlan& plan, FairS
     // Rewrites outrank the reads that feed them, so that repack does not accumulate in the buffer.
     const double max_priority = std::max(0.5, 1.2 * plan.max_priority);
     std::vector<Demand> repack_demands = size_write_mounts(state, pool_id, true, repack_wait_s / max_priority);
-    fair_share.add_demands(
-        {fmt::format("repack/{}", pool_id), tuning.repack_share * max_priority * drive_count, 4 * repack_wait_s},
-        std::move(repack_demands), state.now_s, demands);
+    for (Demand& demand : repack_demands) demand.priority = std::min(demand.priority, max_priority);
+    fair_share.add_demands({fmt::format("repack/{}", pool_id), max_priority * drive_count / 2, 4 * repack_wait_s},
+                           std::move(repack_demands), state.now_s, demands);
   }
 }
 

@@ -22,13 +22,19 @@ DECLARE
   id int := (SELECT tape_id FROM mounts WHERE mount_id = (request->>'mount_id')::bigint);
   start_position bigint := request->>'start_position';
   blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
+  max_file_count bigint := (SELECT small_request_file_count FROM scheduler_state WHERE id = ANY (expedited_tape_ids));
 BEGIN
   IF id IS NULL THEN RETURN fail_fenced('mount'); END IF;
+  IF max_file_count IS NOT NULL THEN
+    PERFORM FROM recall_jobs WHERE tape_id = id AND request_file_count <= max_file_count AND user_name <> ALL (blocked_users) LIMIT 1;
+    IF NOT FOUND THEN max_file_count := NULL; END IF;
+  END IF;
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('space_class', CASE user_name WHEN '' THEN 'repack' ELSE 'recall' END, 'segment', (
              SELECT describe_segment(segments) FROM segments
              WHERE file_id = job.file_id AND tape_id + 0 = id AND position + 0 = job.position))
     FROM recall_jobs job WHERE tape_id = id AND position >= start_position AND user_name <> ALL (blocked_users)
+                               AND request_file_count <= coalesce(max_file_count, request_file_count)
     ORDER BY position LIMIT (request->>'limit')::int));
 END $$;
 

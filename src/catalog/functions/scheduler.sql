@@ -113,12 +113,16 @@ CREATE FUNCTION apply_decisions(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS
 DECLARE
   stopped_ids bigint[] := select_ids(request, '$.stopped_mount_ids[*]');
   repack_ids int[] := select_ids(request, '$.repack_tape_ids[*]');
+  expedited_ids int[] := select_ids(request, '$.expedited_tape_ids[*]');
   cost jsonb;
 BEGIN
   IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
   IF request->'blocked_users' <> 'null' THEN
     UPDATE scheduler_state SET blocked_users = to_text_array(request->'blocked_users');
   END IF;
+  UPDATE scheduler_state
+  SET expedited_tape_ids = expedited_ids, small_request_file_count = coalesce((request->>'small_request_file_count')::bigint, 0)
+  WHERE expedited_tape_ids <> expedited_ids;
   FOR cost IN SELECT jsonb_array_elements(request->'library_costs') LOOP
     UPDATE libraries SET read_cost = (cost->'read_cost')::int
     WHERE library_id = (cost->'library_id')::int AND read_cost <> (cost->'read_cost')::int;

@@ -19,7 +19,9 @@ CREATE TABLE scheduler_state (
   ticked_at_s float8 NOT NULL DEFAULT 0,
   uptime_s float8 NOT NULL DEFAULT 0,  -- Time with a leader. It never jumps, so it can expire idempotency keys.
   pin_budget_bytes bigint,  -- Null until a buffer node has reported.
-  blocked_users text[] NOT NULL DEFAULT '{}'
+  blocked_users text[] NOT NULL DEFAULT '{}',
+  expedited_tape_ids int[] NOT NULL DEFAULT '{}',
+  small_request_file_count bigint NOT NULL DEFAULT 0
 );
 INSERT INTO scheduler_state DEFAULT VALUES;
 

@@ -1,0 +1,161 @@
+#!/usr/bin/python3
+"""Write traces that stress the scheduling policy in ways that lab_day.py does not.
+
+Usage: scheduling_scenarios.py OUTPUT_DIRECTORY [--seed N] [SCENARIO...]. Run each with `fta-bench simulate`.
+Times and sizes are scaled like lab_day.py's, except in `month`.
+"""
+
+import argparse
+import json
+import random
+from pathlib import Path
+from typing import Any, Callable
+
+SCALED_CLUSTER = {
+    "buffer_nodes": 4, "buffer_capacity_bytes": 25_000_000, "tape_servers": 2, "drives": 40, "tapes": 3000,
+    "tape_capacity_bytes": 300_000_000, "preload_capacity_bytes": 2_400_000, "drive_rate_bytes_per_s": 40_000,
+    "mount_s": 3, "unmount_s": 5, "full_locate_s": 10, "flush_s": 0.3, "tape_copies": 2, "reclaim_deadline_s": 777_600,
+}
+LTO9_CLUSTER = {
+    "buffer_capacity_bytes": 50 * 10**12, "tapes": 1000, "tape_capacity_bytes": 18 * 10**12,
+    "preload_capacity_bytes": 18 * 10**12, "drive_rate_bytes_per_s": 400 * 10**6, "mount_s": 30, "unmount_s": 50,
+    "full_locate_s": 100, "flush_s": 3, "reclaim_deadline_s": 14 * 86_400,
+}
+
+
+class Scenario:
+    def __init__(self, seed: int) -> None:
+        self.random = random.Random(seed)
+        self.cluster: dict[str, Any] = dict(SCALED_CLUSTER)
+        self.size_range = (20_000, 100_000)
+        self.preloads: list[dict[str, Any]] = []
+        self.operations: list[dict[str, Any]] = []
+
+    def add_operation(self, time_s: float, op: str, user: str, **fields: Any) -> None:
+        self.operations.append({"t": round(time_s, 4), "op": op, "user": user, **fields})
+
+    def draw_times(self, rate_per_s: float, duration_s: float) -> list[float]:
+        return sorted(self.random.uniform(0, duration_s) for _ in range(int(rate_per_s * duration_s)))
+
+    def add_preloads(self, tape_count: int, files_per_tape: int = 40) -> list[str]:
+        self.preloads = [
+            {"op": "preload", "path": f"/old/t{tape}/f{index}", "size": self.random.randint(*self.size_range), "tape": tape}
+            for tape in range(tape_count) for index in range(files_per_tape)
+        ]
+        return [preload["path"] for preload in self.preloads]
+
+    def add_ingest(self, files_per_s: float, duration_s: float, dataset_file_count: int = 100) -> dict[str, list[str]]:
+        """Return the paths of each dataset. Four detectors write at once."""
+        datasets: dict[str, list[str]] = {}
+        file_counts = [0] * 4
+        for time_s in self.draw_times(files_per_s, duration_s):
+            detector = self.random.randrange(4)
+            directory = f"/raw/d{detector}/run{file_counts[detector] // dataset_file_count}/"
+            file_counts[detector] += 1
+            path = f"{directory}f{file_counts[detector]}"
+            datasets.setdefault(directory, []).append(path)
+            self.add_operation(time_s, "put", "daq", path=path, size=self.random.randint(*self.size_range))
+        return datasets
+
+    def add_analysts(self, paths: list[str], requests_per_s: float, duration_s: float) -> None:
+        for time_s in self.draw_times(requests_per_s, duration_s):
+            self.add_operation(time_s, "recall", f"analyst{self.random.randrange(20)}", paths=[self.random.choice(paths)])
+
+    def add_mixed_load(self, scale: float, duration_s: float) -> list[str]:
+        paths = self.add_preloads(1000)
+        self.add_ingest(4 * scale, duration_s)
+        self.add_analysts(paths, 0.3 * scale, duration_s)
+        return paths
+
+
+def build_saturating_campaign(scenario: Scenario) -> None:
+    """A campaign 7 times the buffer, which keeps every drive busy for the whole run."""
+    paths = scenario.add_mixed_load(1, 1000)
+    scenario.add_operation(0, "recall", "campaign", paths=paths[:12_000])
+
+
+def build_greedy_user(scenario: Scenario) -> None:
+    """One user sends 2,000 single-file requests at once."""
+    for path in scenario.random.sample(scenario.add_mixed_load(1, 1000), 2000):
+        scenario.add_operation(10, "recall", "greedy", paths=[path])
+
+
+def build_drain_outage(scenario: Scenario) -> None:
+    """Three quarters of the drives are down until the buffer is nearly full."""
+    scenario.add_mixed_load(1, 1500)
+    scenario.add_operation(100, "set_drives_up", "operator", count=10)
+    scenario.add_operation(500, "set_drives_up", "operator", count=40)
+
+
+def build_few_drives(scenario: Scenario) -> None:
+    scenario.cluster["drives"] = 4
+    paths = scenario.add_mixed_load(0.1, 3000)
+    scenario.add_operation(0, "recall", "campaign", paths=paths[:1200])
+
+
+def build_one_copy(scenario: Scenario) -> None:
+    scenario.cluster["tape_copies"] = 1
+    build_saturating_campaign(scenario)
+
+
+def build_tiny_files(scenario: Scenario) -> None:
+    scenario.size_range = (1, 2000)
+    scenario.add_analysts(scenario.add_preloads(100, 1000), 0.3, 300)
+    scenario.add_ingest(200, 300, 5000)
+
+
+def build_nearly_full(scenario: Scenario) -> None:
+    """Ingest exceeds the free space, and continues only if half-dead tapes are repacked."""
+    scenario.cluster.update(tapes=440, tape_capacity_bytes=2_800_000, preload_capacity_bytes=2_800_000)
+    paths = scenario.add_preloads(200)
+    scenario.add_ingest(2, 1500)
+    scenario.add_analysts(paths[1::2], 0.2, 1500)
+    scenario.add_operation(50, "delete", "prod", paths=paths[::2])
+
+
+def build_placed_datasets(scenario: Scenario) -> None:
+    """Recalls of datasets that the system placed, one at a time: read_orders counts the mounts that they need."""
+    scenario.cluster["buffer_capacity_bytes"] = 10_000_000
+    datasets = scenario.add_ingest(4, 2000)
+    for index, paths in enumerate(list(datasets.values())[:40]):
+        scenario.add_operation(2100 + 100 * index, "recall", "campaign", paths=paths)
+
+
+def build_month(scenario: Scenario) -> None:
+    """Real sizes and LTO-9 timings, with a tenth of the lab's drives, buffer and load. Use --tick-cycles 0.03."""
+    scenario.cluster.update(LTO9_CLUSTER)
+    scenario.size_range = (2 * 10**9, 10 * 10**9)
+    day_s, paths = 86_400, scenario.add_preloads(200, 2900)
+    scenario.add_ingest(0.167, 30 * day_s)
+    scenario.add_analysts(paths, 0.008, 30 * day_s)
+    scenario.add_operation(2 * day_s, "recall", "campaign", paths=paths[:100_000])
+    scenario.add_operation(5 * day_s, "delete", "prod", paths=scenario.random.sample(paths[300_000:], 50_000))
+    scenario.add_operation(25 * day_s, "set_drives_up", "operator", count=2)
+    scenario.add_operation(25.33 * day_s, "set_drives_up", "operator", count=40)
+
+
+BUILDERS: dict[str, Callable[[Scenario], None]] = {
+    name.removeprefix("build_"): builder for name, builder in list(globals().items()) if name.startswith("build_")
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("scenarios", nargs="*", help=f"default: all of {', '.join(BUILDERS)}")
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_intermixed_args()
+    if unknown_names := set(arguments.scenarios) - set(BUILDERS):
+        parser.error(f"unknown scenarios: {', '.join(sorted(unknown_names))}")
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    for name in arguments.scenarios or BUILDERS:
+        scenario = Scenario(arguments.seed)
+        BUILDERS[name](scenario)
+        operations = sorted(scenario.operations, key=lambda operation: operation["t"])
+        lines = [{"version": 1, "cluster": scenario.cluster}, *scenario.preloads, *operations]
+        with open(arguments.output_directory / f"{name}-{arguments.seed}.jsonl", "w") as output:
+            output.writelines(json.dumps(line) + "\n" for line in lines)
+
+
+if __name__ == "__main__":
+    main()

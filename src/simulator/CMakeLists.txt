@@ -1,0 +1,1 @@
+fta_add_module(simulator LIBRARIES fta_bench fta_scheduler)

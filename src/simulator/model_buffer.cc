@@ -1,0 +1,61 @@
+#include "simulator/model_buffer.h"
+
+namespace fta::simulator {
+namespace {
+
+constexpr std::array<double, 3> kFloorShares = {0.5, 0.05, 0.05};  // By SpaceClass.
+
+}  // namespace
+
+ModelBuffer::ModelBuffer(const Settings& settings)
+    : capacity_bytes_(settings.buffer_nodes * settings.buffer_capacity_bytes),
+      replica_count_(std::min(2, settings.buffer_nodes)) {}
+
+int64_t ModelBuffer::get_available_bytes(SpaceClass space_class) const {
+  int64_t available_bytes = capacity_bytes_;
+  for (size_t index = 0; index < class_bytes_.size(); ++index) {
+    const int64_t floor_bytes = index == static_cast<size_t>(space_class) ? 0 : kFloorShares[index] * capacity_bytes_;
+    available_bytes -= std::max(class_bytes_[index], floor_bytes);
+  }
+  return std::max<int64_t>(0, available_bytes);
+}
+
+scheduler::BufferState ModelBuffer::get_state() const {
+  scheduler::BufferState state;
+  state.capacity_bytes = capacity_bytes_;
+  state.ingest_bytes = class_bytes_[static_cast<size_t>(SpaceClass::ingest)];
+  state.repack_bytes = class_bytes_[static_cast<size_t>(SpaceClass::repack)];
+  state.ingest_available_bytes = get_available_bytes(SpaceClass::ingest);
+  state.max_recall_file_bytes = state.recall_available_bytes = get_available_bytes(SpaceClass::recall);
+  state.max_repack_file_bytes = state.repack_available_bytes = get_available_bytes(SpaceClass::repack);
+  state.recall_limit_bytes = (1 - kFloorShares[0] - kFloorShares[2]) * capacity_bytes_;
+  return state;
+}
+
+void ModelBuffer::store(size_t file_index, int64_t size, std::optional<SpaceClass> space_class) {
+  remove(file_index);
+  Replica replica{space_class == SpaceClass::ingest ? get_ingest_bytes(size) : size, space_class};
+  while (used_bytes_ + replica.byte_count > capacity_bytes_ && !cache_.empty()) remove(cache_.front());
+  used_bytes_ += replica.byte_count;
+  if (space_class) {
+    class_bytes_[static_cast<size_t>(*space_class)] += replica.byte_count;
+  } else {
+    replica.cache_entry = cache_.insert(cache_.end(), file_index);
+  }
+  replicas_[file_index] = replica;
+}
+
+void ModelBuffer::remove(size_t file_index) {
+  const auto entry = replicas_.find(file_index);
+  if (entry == replicas_.end()) return;
+  const Replica& replica = entry->second;
+  used_bytes_ -= replica.byte_count;
+  if (replica.space_class) {
+    class_bytes_[static_cast<size_t>(*replica.space_class)] -= replica.byte_count;
+  } else {
+    cache_.erase(replica.cache_entry);
+  }
+  replicas_.erase(entry);
+}
+
+}  // namespace fta::simulator

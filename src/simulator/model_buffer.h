@@ -1,0 +1,44 @@
+// The disk buffer of the simulator: all nodes as one space ledger with a least-recently-used cache.
+#pragma once
+
+#include <array>
+#include <list>
+#include <unordered_map>
+
+#include "scheduler/cluster_state.h"
+
+namespace fta::simulator {
+
+using catalog::SpaceClass;
+
+class ModelBuffer {
+ public:
+  explicit ModelBuffer(const Settings& settings);
+
+  int64_t get_available_bytes(SpaceClass space_class) const;
+  scheduler::BufferState get_state() const;
+  bool contains(size_t file_index) const { return replicas_.contains(file_index); }
+
+  // Stores the file, or changes who is charged for it. With no class it is evictable, and most recently used.
+  void store(size_t file_index, int64_t size, std::optional<SpaceClass> space_class);
+  void remove(size_t file_index);
+
+  // The size that a new file takes until it is archived.
+  int64_t get_ingest_bytes(int64_t size) const { return replica_count_ * size; }
+
+ private:
+  struct Replica {
+    int64_t byte_count = 0;
+    std::optional<SpaceClass> space_class;
+    std::list<size_t>::iterator cache_entry;
+  };
+
+  const int64_t capacity_bytes_;
+  const int replica_count_;
+  int64_t used_bytes_ = 0;
+  std::array<int64_t, 3> class_bytes_{};
+  std::unordered_map<size_t, Replica> replicas_;
+  std::list<size_t> cache_;  // The least recently used is first.
+};
+
+}  // namespace fta::simulator

@@ -1,0 +1,115 @@
+// An in-memory model of the catalog's files, tapes and queues. It follows the SQL functions, less failures and locks.
+#pragma once
+
+#include <deque>
+
+#include "bench/report.h"
+#include "bench/trace.h"
+#include "simulator/model_buffer.h"
+#include "simulator/model_queues.h"
+
+namespace fta::simulator {
+
+struct ModelTape {
+  catalog::TapeInfo info;
+  std::map<int64_t, size_t> segments;  // File indexes by position, like recall_jobs.
+  std::map<int64_t, size_t> recall_jobs;
+  bool is_loaded = false;
+  std::optional<catalog::MountKind> mount_kind;
+};
+
+struct ModelFile {
+  struct Copy {
+    ModelTape* tape = nullptr;
+    int64_t position = 0;
+    std::optional<double> job_created_at_s;  // Set while it has an archive job, claimed or not.
+  };
+  struct Request {
+    std::string user;
+    double created_at_s = 0;
+    int64_t file_count = 0;
+  };
+
+  int64_t size = 0;
+  int64_t length = 0;  // On tape.
+  size_t dataset_index = 0;
+  double acknowledged_at_s = 0;
+  bool is_archived = false;
+  bool is_deleted = false;
+  std::vector<Copy> copies;  // By pool.
+  std::vector<Request> requests;
+  std::optional<catalog::QueueSummary> recall_job;
+};
+
+// What a write mount asks for; see catalog::ClaimArchiveJobs.
+struct Claim {
+  bool is_repack = false;
+  std::optional<size_t> dataset_index;  // The preferred one, and then the last one claimed.
+  double max_bypass_s = 0;
+  int64_t max_bytes = 0;
+  int64_t tape_free_bytes = 0;
+  bool is_tape_full = false;
+};
+
+class ModelCatalog {
+ public:
+  ModelCatalog(const Settings& settings, const bench::Trace& trace);
+
+  // Users' operations. put_file returns false if the buffer is full.
+  bool put_file(const std::string& path, int64_t size);
+  void recall_files(const std::string& user, const std::vector<std::string>& paths);
+  void delete_file(const std::string& path);
+  void delete_directory(const std::string& path);
+
+  // The drives' operations.
+  std::vector<size_t> claim_jobs(const ModelTape& tape, Claim& claim);
+  void release_jobs(const ModelTape& tape, const std::deque<size_t>& file_indexes);
+  void record_segments(ModelTape& tape, const std::deque<size_t>& file_indexes);
+  // Returns the position and file of the job that a read mount serves next. Precondition: the tape has a job.
+  std::pair<int64_t, size_t> select_recall_job(const ModelTape& tape, int64_t head_position) const;
+  void publish_recall(size_t file_index);
+  ModelTape& change_tape(TapeId tape_id);  // The next view includes it.
+
+  // The leader's operations. The view has no drives.
+  catalog::SchedulerView take_view();
+  void apply_decisions(const catalog::ApplyDecisions& decisions);
+
+  ModelTape& get_tape(TapeId tape_id) { return tapes_.at(tape_id.value - 1); }
+  const ModelFile& get_file(size_t file_index) const { return files_[file_index]; }
+  int64_t sum_dead_bytes() const;
+
+  double now_s = 0;
+  ModelBuffer buffer;
+  int64_t unfinished_count = 0;  // Unarchived files and waiting requests.
+  bench::WaitSamples waits;
+  bench::Report report;
+
+ private:
+  void add_tapes(const bench::Trace& trace);
+  void preload_files(const bench::Trace& trace);
+  size_t add_file(const std::string& path, int64_t size);
+  void append_segment(ModelTape& tape, size_t file_index);
+  void remove_segment(ModelFile& file, size_t pool_index);
+  void purge_file(size_t file_index);
+  void reconcile_file(size_t file_index);
+  void queue_recall(size_t file_index, bool is_rerouting);
+  void remove_recall_job(ModelFile& file);
+  int get_read_cost(const ModelTape& tape) const;
+  void queue_archive_job(size_t file_index, size_t pool_index);
+  bool unqueue_archive_job(size_t file_index, size_t pool_index);
+  catalog::QueueSummary summarize_archive_job(size_t file_index, size_t pool_index, bool is_held) const;
+
+  const Settings settings_;
+  std::vector<ModelTape> tapes_;
+  std::vector<ModelFile> files_;
+  std::map<std::string, size_t> file_indexes_;
+  std::map<std::string, size_t> dataset_indexes_;
+  std::map<std::pair<size_t, bool>, ArchiveQueue> archive_queues_;  // By pool index and is_repack.
+  QueueSummaries summaries_;
+  std::set<TapeId> changed_tape_ids_;
+  std::map<LibraryId, int> library_costs_;
+  std::vector<TapeId> expedited_tape_ids_;
+  int64_t tick_ = 0;
+};
+
+}  // namespace fta::simulator

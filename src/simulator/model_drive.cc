@@ -1,0 +1,144 @@
+#include "simulator/model_drive.h"
+
+namespace fta::simulator {
+
+using catalog::DriveActivity;
+using catalog::MountKind;
+
+ModelDrive::ModelDrive(DriveId drive_id, LibraryId library_id, const Settings& settings,
+                       const tape::SessionLimits& limits, ModelCatalog& catalog)
+    : info{.drive_id = drive_id, .library_id = library_id, .is_usable = true},
+      model_(settings),
+      limits_(limits),
+      catalog_(catalog) {}
+
+void ModelDrive::start_mount(const catalog::MountDecision& decision, MountId mount_id) {
+  ModelTape& tape = catalog_.get_tape(decision.tape_id);
+  FTA_CHECK(!info.mount && !tape.mount_kind && tape.info.library_id == info.library_id);
+  FTA_CHECK(!tape.is_loaded || info.loaded_tape_id == decision.tape_id);
+  info.mount = {mount_id, decision.kind, decision.tape_id, decision.is_repack, false, catalog_.now_s};
+  tape.mount_kind = decision.kind;
+  claim_ = {.is_repack = decision.is_repack,
+            .max_bypass_s = limits_.max_bypass_s,
+            .max_bytes = limits_.claim_max_bytes,
+            .tape_free_bytes = tape.info.capacity_bytes - tape.info.end_position};
+  is_upkeep_done_ = false;
+  worked_at_s_ = catalog_.now_s;
+  ++catalog_.report.counts[fmt::format("{}_orders", get_name(decision.kind))];
+}
+
+void ModelDrive::end_mount() {
+  ModelTape& tape = catalog_.change_tape(info.mount->tape_id);
+  catalog_.release_jobs(tape, std::exchange(claimed_files_, {}));
+  catalog_.release_jobs(tape, std::exchange(unflushed_files_, {}));
+  unflushed_bytes_ = 0;
+  tape.info.is_full |= claim_.is_tape_full && !tape.info.is_scratch;
+  tape.mount_kind.reset();
+  info.mount.reset();
+  info.activity = DriveActivity::idle;
+}
+
+std::optional<double> ModelDrive::advance() {
+  complete_action();
+  const std::optional<double> duration_s = begin_action();
+  if (!duration_s) end_mount();
+  return duration_s;
+}
+
+void ModelDrive::complete_action() {
+  ModelTape& tape = catalog_.get_tape(info.mount->tape_id);
+  if (info.activity == DriveActivity::unmount) {
+    catalog_.get_tape(std::exchange(info.loaded_tape_id, {})).is_loaded = false;
+  } else if (info.activity == DriveActivity::mount) {
+    info.loaded_tape_id = tape.info.tape_id;
+    tape.is_loaded = true;
+    ++catalog_.report.mount_count;
+    ++catalog_.report.counts[fmt::format("{}_loads", get_name(info.mount->kind))];
+  } else if (info.activity == DriveActivity::read && info.mount->kind == MountKind::read) {
+    catalog_.publish_recall(read_file_index_);
+  } else if (info.activity == DriveActivity::flush) {
+    catalog_.record_segments(tape, std::exchange(unflushed_files_, {}));
+    unflushed_bytes_ = 0;
+  }
+  if (info.activity != DriveActivity::wait_for_data && info.activity != DriveActivity::flush)
+    worked_at_s_ = catalog_.now_s;
+}
+
+std::optional<double> ModelDrive::begin_action() {
+  const MountKind kind = info.mount->kind;
+  ModelTape& tape = catalog_.get_tape(info.mount->tape_id);
+  if (info.loaded_tape_id && (info.loaded_tape_id != tape.info.tape_id || kind == MountKind::unload)) {
+    if (info.head_position > 0) return begin_locate(catalog_.get_tape(info.loaded_tape_id), 0, DriveActivity::rewind);
+    return begin(DriveActivity::unmount, model_.timings.unmount_s);
+  }
+  if (kind == MountKind::unload) return std::nullopt;
+  if (!info.loaded_tape_id) return begin(DriveActivity::mount, model_.timings.mount_s);
+  if (kind == MountKind::read) return begin_read(tape);
+  return kind == MountKind::write ? begin_write(tape) : begin_upkeep(tape);
+}
+
+std::optional<double> ModelDrive::begin_read(ModelTape& tape) {
+  if (info.mount->should_stop || tape.recall_jobs.empty()) return std::nullopt;
+  const auto [position, file_index] = catalog_.select_recall_job(tape, info.head_position);
+  const ModelFile& file = catalog_.get_file(file_index);
+  if (file.size >
+      catalog_.buffer.get_available_bytes(file.requests.empty() ? SpaceClass::repack : SpaceClass::recall)) {
+    if (catalog_.now_s - worked_at_s_ > limits_.space_timeout_s) return std::nullopt;
+    return begin(DriveActivity::wait_for_data, limits_.poll_interval_s);
+  }
+  if (position != info.head_position) return begin_locate(tape, position, DriveActivity::locate);
+  read_file_index_ = file_index;
+  return begin_transfer(file_index, DriveActivity::read);
+}
+
+std::optional<double> ModelDrive::begin_write(ModelTape& tape) {
+  const int64_t end_position = tape.info.end_position + unflushed_bytes_;
+  if (info.head_position != end_position) return begin_locate(tape, end_position, DriveActivity::locate);
+  const bool is_stopping = info.mount->should_stop || tape.info.is_repacking;
+  if (claimed_files_.empty() && !is_stopping && !claim_.is_tape_full) {
+    std::ranges::copy(catalog_.claim_jobs(tape, claim_), std::back_inserter(claimed_files_));
+  }
+  const bool is_dry = claimed_files_.empty() || is_stopping;
+  if (!unflushed_files_.empty() && (is_dry || catalog_.now_s - unflushed_since_s_ >= limits_.flush_age_s)) {
+    return begin(DriveActivity::flush, model_.timings.flush_s);
+  }
+  if (is_dry) {
+    if (is_stopping || claim_.is_tape_full || catalog_.now_s - worked_at_s_ > limits_.linger_s) return std::nullopt;
+    return begin(DriveActivity::wait_for_data, limits_.poll_interval_s);
+  }
+  if (unflushed_files_.empty()) unflushed_since_s_ = catalog_.now_s;
+  const size_t file_index = unflushed_files_.emplace_back(claimed_files_.front());
+  claimed_files_.pop_front();
+  unflushed_bytes_ += catalog_.get_file(file_index).length;
+  return begin_transfer(file_index, DriveActivity::write);
+}
+
+std::optional<double> ModelDrive::begin_upkeep(ModelTape& tape) {
+  if (is_upkeep_done_) {
+    if (info.mount->kind == MountKind::verify) tape.info.verified_at_s = catalog_.now_s;
+    return std::nullopt;
+  }
+  if (info.head_position != 0) return begin_locate(tape, 0, DriveActivity::rewind);
+  is_upkeep_done_ = true;
+  if (info.mount->kind == MountKind::erase) return begin(DriveActivity::flush, model_.timings.flush_s);
+  info.head_position = tape.info.end_position;
+  return begin(DriveActivity::read, model_.get_transfer_s(tape.info.live_bytes));
+}
+
+double ModelDrive::begin_locate(const ModelTape& tape, int64_t position, DriveActivity activity) {
+  return begin(activity, model_.get_locate_s(position - std::exchange(info.head_position, position), tape.info));
+}
+
+double ModelDrive::begin_transfer(size_t file_index, DriveActivity activity) {
+  const int64_t length = catalog_.get_file(file_index).length;
+  info.head_position += length;
+  return begin(activity, model_.get_transfer_s(length));
+}
+
+double ModelDrive::begin(DriveActivity activity, double duration_s) {
+  info.activity = activity;
+  catalog_.report.drive_seconds[get_name(activity)] += duration_s;
+  return duration_s;
+}
+
+}  // namespace fta::simulator

@@ -1,0 +1,20 @@
+// A discrete-event simulation of a trace under the real scheduling policy. docs/scheduling.md lists what it leaves out.
+#pragma once
+
+#include "bench/report.h"
+#include "bench/trace.h"
+#include "scheduler/tuning.h"
+
+namespace fta::simulator {
+
+struct SimulationOptions {
+  std::vector<std::string> settings;  // KEY=VALUE; they override the trace's header.
+  std::vector<std::string> tunings;   // KEY=VALUE for scheduler::Tuning.
+  double tick_cycles = 1.0 / 360;     // The leader's tick, in mount cycles.
+  bool should_skip_reclaim = false;
+};
+
+// Deterministic. Errors: invalid_argument for a bad option or header.
+Result<bench::Report> simulate(const bench::Trace& trace, const SimulationOptions& options);
+
+}  // namespace fta::simulator
