@@ -77,14 +77,14 @@ struct BufferSettings {
 };
 
 struct GatewaySettings {
-  double pin_lifetime_s = 7 * 86'400;  // For a stage request without diskLifetime.
-  double max_pin_lifetime_s = 30 * 86'400;
-  double read_pin_lifetime_s = 60;  // For a recall that a GET queued.
-  double retry_after_s = 5;         // Retry-After for a full buffer and for a file that is not on disk.
+  double pin_lifetime_s = 7 * 86'400;       // For a stage request without diskLifetime.
+  double max_pin_lifetime_s = 30 * 86'400;  // A longer diskLifetime is reduced to this.
+  double read_pin_lifetime_s = 60;          // For a recall that a GET queued.
+  double retry_after_s = 5;                 // Retry-After for a full buffer and for a file that is not on disk.
   int64_t redirect_threshold_bytes = 1'000'000'000;  // A shorter read of another node's replica is proxied.
-  std::string site_name = "fta";
-  std::string third_party_copy_hosts;    // Comma-separated HOST or HOST:PORT. Empty disables COPY.
-  std::string third_party_copy_ca_file;  // Empty for the system's authorities.
+  std::string site_name = "fta";                     // The sitename of Tape REST API discovery.
+  std::string third_party_copy_hosts;                // Comma-separated HOST or HOST:PORT. Empty disables COPY.
+  std::string third_party_copy_ca_file;              // Empty for the system's authorities.
   FTA_FIELDS(GatewaySettings, pin_lifetime_s, max_pin_lifetime_s, read_pin_lifetime_s, retry_after_s,
              redirect_threshold_bytes, site_name, third_party_copy_hosts, third_party_copy_ca_file)
 };

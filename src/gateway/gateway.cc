@@ -48,10 +48,6 @@ Result<std::shared_ptr<const auth::Principal>> authenticate(const Gateway& gatew
 Status handle_request(Gateway& gateway, http::Exchange& exchange) {
   const http::Request& request = exchange.request();
   const auto principal = FTA_TRY(authenticate(gateway, request));
-  // A client that sends a fragment would otherwise act on a file that it did not name.
-  if (request.target.find('#') != std::string::npos) {
-    return make_error(ErrorCode::invalid_argument, "the URL has a fragment; write # in a path as %23");
-  }
   const Call call{gateway, exchange, *principal, FTA_TRY(normalize_path(request.path))};
   const auto handler = std::ranges::find(kMethodHandlers, request.method, &MethodHandler::method);
   const bool is_mutation = handler != kMethodHandlers.end() && handler->is_mutation;

@@ -18,6 +18,7 @@ import pathlib
 import re
 import shutil
 import tempfile
+import uuid
 
 import pytest
 
@@ -69,9 +70,20 @@ def cluster(request, make_cluster):
 
 
 @pytest.fixture(scope="module")
-def shared_cluster(request):
-    with manage_cluster() as cluster:
-        yield cluster.up(**get_settings(request.node))
+def make_module_cluster():
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(manage_cluster())
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(request, make_module_cluster):
+    return make_module_cluster().up(**get_settings(request.node))
+
+
+@pytest.fixture
+def directory():
+    """A path in the archive that no other test uses."""
+    return f"/{uuid.uuid4().hex}"
 
 
 @pytest.hookimpl(hookwrapper=True)

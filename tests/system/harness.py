@@ -53,6 +53,28 @@ def get_json(response, expected_status=200):
     return response.json()
 
 
+def check_problem(response, expected_status, cause=""):
+    """Returns the RFC 7807 object of `response`, whose detail must contain `cause`."""
+    problem = get_json(response, expected_status)
+    assert problem["status"] == expected_status and problem["type"] and isinstance(problem["retryable"], bool)
+    assert cause in problem["detail"]
+    return problem
+
+
+def run_client(cluster, program, *arguments, token=None, check=True, **options):
+    """Runs a gfal-*, davix-*, rclone or curl command with a token. For rclone, the cluster is ":webdav:"."""
+    token = token or cluster.admin_token
+    environment = {
+        "PATH": os.environ["PATH"], "LANG": "C.UTF-8", "GFAL_PYTHONBIN": "/usr/bin/python3", "BEARER_TOKEN": token,
+        "RCLONE_CONFIG": os.devnull, "RCLONE_WEBDAV_URL": cluster.endpoints[0], "RCLONE_WEBDAV_BEARER_TOKEN": token}
+    header = ["-H", f"Authorization: Bearer {token}"]
+    flags = {"curl": ["-fsSL", *header], "davix": header}.get(program.split("-")[0], [])
+    result = subprocess.run([program, *flags, *arguments], env=environment, capture_output=True, text=True, timeout=120,
+                            **options)
+    assert not check or result.returncode == 0, f"{program} {arguments}: {result.stdout} {result.stderr}"
+    return result
+
+
 class FaultPoint:
     """A fault point that is armed on some nodes; see src/common/fault_point.h. Disarms itself as a context manager."""
 
@@ -243,6 +265,17 @@ class Cluster:
     def write_file(self, path, content, **options):
         response = self.put(path, content, **options)
         assert response.status_code == 201, f"PUT {path}: {response.status_code} {response.text}"
+
+    def fill_buffer(self, content, headers_of_first=None):
+        """Takes the drives down and writes `content` until no node accepts it. Returns the paths written."""
+        self.run_fta("drive", "down", "--all")
+        paths = []
+        for endpoint in self.endpoints:
+            while (response := self.put(path := f"/filler/{len(paths)}", content, endpoint=endpoint,
+                                        headers=None if paths else headers_of_first)).ok:
+                paths.append(path)
+            assert check_problem(response, 507)["type"].endswith("buffer-full")
+        return paths
 
     def read_file(self, path, **options):
         response = self.get(path, **options)
