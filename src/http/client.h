@@ -48,6 +48,8 @@ class Stream {
   virtual Status read_head() = 0;
   virtual const Response& head() const = 0;  // Its body is empty.
   virtual std::optional<int64_t> content_length() const = 0;
+  // The remaining length of the response body, if it is known.
+  virtual std::optional<int64_t> get_unread_bytes() const = 0;
 
   // Reads at least one byte of the response body, or returns 0 at its end. A truncated body is an error.
   virtual Result<size_t> read_some(std::span<char> buffer) = 0;

@@ -13,8 +13,7 @@
 
 namespace fta::node {
 
-// Everything here is thread-safe and outlives the roles. Requests reach the router, and /healthz answers 200, only
-// after every role's start function has returned; until then the server answers 503.
+// Everything here is thread-safe and outlives the roles. The node listens only after every start function has returned.
 struct NodeContext {
   const ClusterConfig& config;
   const NodeConfig& node;

@@ -1,0 +1,1 @@
+fta_add_module(auth LIBRARIES fta_common fta_http jwt)

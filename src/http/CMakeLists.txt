@@ -1,0 +1,1 @@
+fta_add_module(http LIBRARIES fta_common Boost::url OpenSSL::SSL)

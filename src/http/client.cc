@@ -1,0 +1,267 @@
+#include "http/client.h"
+
+#include <deque>
+#include <mutex>
+
+#include "common/clock.h"
+#include "http/connection.h"
+
+namespace fta::http {
+
+// Thread-safe.
+class ConnectionPool {
+ public:
+  explicit ConnectionPool(ClientOptions options) : options_(std::move(options)) {}
+
+  const ClientOptions& options() const { return options_; }
+
+  // Returns the most recently used connection that is still open, or nullptr.
+  std::unique_ptr<Connection> take_connection(const Url& url) {
+    while (true) {
+      std::unique_lock lock(mutex_);
+      const auto found = idle_connections_.find(get_origin(url));
+      if (found == idle_connections_.end() || found->second.empty()) return nullptr;
+      IdleConnection idle = std::move(found->second.back());
+      found->second.pop_back();
+      lock.unlock();
+      if (get_monotonic_s() < idle.expiry_s && !idle.connection->socket().is_readable()) {
+        return std::move(idle.connection);
+      }
+    }
+  }
+
+  void return_connection(const Url& url, std::unique_ptr<Connection> connection) {
+    const double now_s = get_monotonic_s();
+    const std::lock_guard lock(mutex_);
+    auto& connections = idle_connections_[get_origin(url)];
+    connections.push_back({std::move(connection), now_s + kMaxIdleS});
+    if (connections.size() > options_.max_idle_connections_per_host) connections.pop_front();
+    if (now_s < next_sweep_s_) return;
+    next_sweep_s_ = now_s + kMaxIdleS;
+    for (auto& entry : idle_connections_) {
+      std::erase_if(entry.second, [&](const IdleConnection& idle) { return idle.expiry_s < now_s; });
+    }
+    std::erase_if(idle_connections_, [](const auto& entry) { return entry.second.empty(); });
+  }
+
+  Result<std::unique_ptr<Connection>> create_connection(const Url& url, double timeout_s, const std::stop_token& stop) {
+    auto socket = FTA_TRY(Socket::connect(url.host, url.port, std::min(timeout_s, options_.connect_timeout_s), stop));
+    if (url.is_tls) {
+      std::call_once(tls_once_, [&] { tls_context_ = create_client_tls_context(options_.tls_ca_file); });
+      socket->set_timeout(timeout_s);
+      FTA_TRY(socket->start_tls(FTA_TRY(tls_context_), url.host));
+    }
+    return std::make_unique<Connection>(std::move(socket));
+  }
+
+ private:
+  // Below the server's default idle timeout, so that a request rarely races with the server's close.
+  static constexpr double kMaxIdleS = 20;
+
+  using Origin = std::tuple<bool, std::string, int>;
+  struct IdleConnection {
+    std::unique_ptr<Connection> connection;
+    double expiry_s = 0;
+  };
+
+  static Origin get_origin(const Url& url) { return {url.is_tls, url.host, url.port}; }
+
+  const ClientOptions options_;
+  std::once_flag tls_once_;
+  Result<TlsContext> tls_context_;
+  std::mutex mutex_;
+  std::map<Origin, std::deque<IdleConnection>> idle_connections_;
+  double next_sweep_s_ = 0;
+};
+
+namespace {
+
+struct UploadOptions {
+  std::optional<int64_t> content_length;
+  bool expects_continue = false;
+};
+
+class PooledStream final : public Stream {
+ public:
+  // Without `upload`, request.body is the whole body, and `request` must stay alive until the head has been read.
+  static Result<std::unique_ptr<Stream>> open(std::shared_ptr<ConnectionPool> pool, const ClientRequest& request,
+                                              std::optional<UploadOptions> upload) {
+    const auto is_letter = [](char character) { return character >= 'A' && character <= 'Z'; };
+    if (request.method.empty() || !std::ranges::all_of(request.method, is_letter)) {
+      return make_error(ErrorCode::invalid_argument, "invalid method '{}'", encode_component(request.method));
+    }
+    if (request.stop.stop_requested()) return make_error(ErrorCode::cancelled, "the request was cancelled");
+    Url url = FTA_TRY(parse_url(request.url));
+    auto stream = std::make_unique<PooledStream>(std::move(pool), request, std::move(url), upload);
+    stream->connection_ = stream->pool_->take_connection(stream->url_);
+    const bool is_idempotent = (request.method != "POST" && request.method != "MOVE" && request.method != "COPY") ||
+                               request.headers.find("Idempotency-Key");
+    stream->can_resend_ = stream->connection_ != nullptr && is_idempotent;
+    FTA_TRY(stream->send_request());
+    return stream;
+  }
+
+  PooledStream(std::shared_ptr<ConnectionPool> pool, const ClientRequest& request, Url url,
+               std::optional<UploadOptions> upload)
+      : pool_(std::move(pool)),
+        url_(std::move(url)),
+        method_(request.method),
+        headers_(request.headers),
+        body_(request.body),
+        upload_(upload),
+        stop_(request.stop),
+        timeout_s_(request.io_timeout_s.value_or(pool_->options().io_timeout_s)),
+        is_continue_pending_(upload && upload->expects_continue) {
+    const std::string& token = pool_->options().bearer_token;
+    if (!token.empty() && !headers_.find("Authorization")) headers_.add("Authorization", "Bearer " + token);
+  }
+
+  ~PooledStream() override {
+    if (!is_request_complete_ || !is_keep_alive_ || connection_->get_unread_bytes() != 0) return;
+    connection_->socket().set_stop_token({});
+    if (stop_.stop_requested() || connection_->has_buffered_input()) return;
+    pool_->return_connection(url_, std::move(connection_));
+  }
+
+  Result<bool> await_continue() override {
+    while (is_continue_pending_ && !has_head_) FTA_TRY(read_next_head());
+    return !has_head_;
+  }
+
+  Status write(std::span<const std::string_view> parts) override {
+    FTA_TRY(begin_write());
+    return connection_->write_body(parts);
+  }
+
+  Status write_file(const File& file, int64_t offset, int64_t size) override {
+    FTA_TRY(begin_write());
+    return connection_->write_file(file, offset, size);
+  }
+
+  Status finish_request() override {
+    FTA_TRY(begin_write());
+    FTA_TRY(connection_->finish_message());
+    is_request_complete_ = true;
+    return {};
+  }
+
+  Status read_head() override {
+    while (!has_head_) FTA_TRY(read_next_head());
+    return {};
+  }
+
+  const Response& head() const override { return head_; }
+  std::optional<int64_t> content_length() const override { return content_length_; }
+
+  std::optional<int64_t> get_unread_bytes() const override { return connection_->get_unread_bytes(); }
+
+  Result<size_t> read_some(std::span<char> buffer) override {
+    FTA_TRY(read_head());
+    return connection_->read_body(buffer);
+  }
+
+  void set_io_timeout(double timeout_s) override { connection_->socket().set_timeout(timeout_s_ = timeout_s); }
+
+ private:
+  Status begin_write() {
+    can_resend_ = false;
+    if (is_request_complete_) return make_error(ErrorCode::internal, "the request body has already ended");
+    return {};
+  }
+
+  // Connects if necessary, and sends the head and any complete body.
+  Status send_request() {
+    if (!connection_) connection_ = FTA_TRY(pool_->create_connection(url_, timeout_s_, stop_));
+    connection_->socket().set_timeout(timeout_s_);
+    connection_->socket().set_stop_token(stop_);
+    const std::string host = url_.host.find(':') == std::string::npos ? url_.host : "[" + url_.host + "]";
+    std::string start = fmt::format("{} {} HTTP/1.1\r\nHost: {}:{}\r\n{}", method_, url_.target, host, url_.port,
+                                    is_continue_pending_ ? "Expect: 100-continue\r\n" : "");
+    std::optional<int64_t> length = upload_ ? upload_->content_length : std::ssize(body_);
+    const Framing framing = length ? Framing::content_length : Framing::chunked;
+    if (length == 0 && (method_ == "GET" || method_ == "HEAD")) length.reset();
+    FTA_TRY(connection_->begin_message(std::move(start), headers_, framing, length));
+
+    Status status = upload_ ? connection_->flush() : connection_->write_body({&body_, 1});
+    if (status && !upload_) status = connection_->finish_message();
+    is_request_complete_ = status && !upload_;
+    if (status || status.error().code != ErrorCode::unavailable) return status;
+    // The server has closed the connection: read_next_head finds its refusal, resends the request, or fails.
+    return upload_ && can_resend_ ? resend_request() : Status();
+  }
+
+  Status resend_request() {
+    can_resend_ = false;
+    auto connection = FTA_TRY(pool_->create_connection(url_, timeout_s_, stop_));
+    connection_ = std::move(connection);
+    return send_request();
+  }
+
+  // Reads one interim or final head.
+  Status read_next_head() {
+    if (Status status = connection_->await_input(); !status) {
+      return can_resend_ && status.error().code == ErrorCode::unavailable ? resend_request() : status;
+    }
+    can_resend_ = false;
+    Head head = FTA_TRY(connection_->read_response_head(method_ == "HEAD").map_error([&](const Error& error) {
+      const bool is_malformed = error.code == ErrorCode::invalid_argument || error.code == ErrorCode::too_large;
+      return is_malformed ? Error{ErrorCode::unavailable, fmt::format("{}: {}", url_.host, error.message)} : error;
+    }));
+    if (head.status == 100) is_continue_pending_ = false;
+    if (head.status < 200) return {};
+    has_head_ = true;
+    is_keep_alive_ = head.is_keep_alive;
+    content_length_ = head.content_length;
+    head_ = {head.status, std::move(head.headers)};
+    return {};
+  }
+
+  const std::shared_ptr<ConnectionPool> pool_;
+  const Url url_;
+  const std::string method_;
+  Headers headers_;
+  const std::string_view body_;
+  const std::optional<UploadOptions> upload_;
+  const std::stop_token stop_;
+  double timeout_s_;
+  std::unique_ptr<Connection> connection_;
+  bool is_continue_pending_;
+  bool can_resend_ = false;
+  bool is_request_complete_ = false;
+  bool has_head_ = false;
+  bool is_keep_alive_ = false;
+  Response head_;
+  std::optional<int64_t> content_length_;
+};
+
+}  // namespace
+
+Result<size_t> Stream::read(std::span<char> buffer) {
+  return fill_buffer([this](auto part) { return read_some(part); }, buffer);
+}
+
+Result<Response> Stream::read_response(size_t max_bytes) {
+  FTA_TRY(read_head());
+  Response response = head();
+  response.body = FTA_TRY(read_to_end([this](auto part) { return read_some(part); }, get_unread_bytes(), max_bytes));
+  return response;
+}
+
+Client::Client(ClientOptions options) : pool_(std::make_shared<ConnectionPool>(std::move(options))) {}
+
+Result<Response> Client::send(const ClientRequest& request) const {
+  return FTA_TRY(open_download(request))->read_response();
+}
+
+Result<std::unique_ptr<Stream>> Client::open_download(const ClientRequest& request) const {
+  auto stream = FTA_TRY(PooledStream::open(pool_, request, {}));
+  FTA_TRY(stream->read_head());
+  return stream;
+}
+
+Result<std::unique_ptr<Stream>> Client::open_upload(const ClientRequest& request, std::optional<int64_t> content_length,
+                                                    bool expect_continue) const {
+  return PooledStream::open(pool_, request, UploadOptions{content_length, expect_continue});
+}
+
+}  // namespace fta::http

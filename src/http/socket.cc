@@ -1,0 +1,322 @@
+#include "http/socket.h"
+
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <poll.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <climits>
+#include <cmath>
+#include <csignal>
+#include <system_error>
+
+#include "common/clock.h"
+
+namespace fta::http {
+namespace {
+
+constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr size_t kTlsRecordBytes = 16 << 10;
+constexpr int64_t kFileBlockBytes = 256 << 10;
+
+using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+std::string describe_errno(int number = errno) { return std::generic_category().message(number); }
+
+std::string describe_tls_error() {
+  const unsigned long number = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(number)) return describe_errno(ERR_GET_REASON(number));
+  const char* reason = ERR_reason_error_string(number);
+  return reason != nullptr ? reason : "connection closed";
+}
+
+// sendfile(2) and OpenSSL cannot pass MSG_NOSIGNAL.
+void ignore_sigpipe() { [[maybe_unused]] static const auto previous_handler = std::signal(SIGPIPE, SIG_IGN); }
+
+void enable_option(int descriptor, int level, int option) {
+  const int enabled = 1;
+  setsockopt(descriptor, level, option, &enabled, sizeof enabled);
+}
+
+bool has_event(int descriptor, short events) {
+  pollfd request{descriptor, events, 0};
+  return poll(&request, 1, 0) > 0;
+}
+
+Result<AddressList> resolve_host(const std::string& host, int port) {
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* addresses = nullptr;
+  const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &addresses);
+  if (error != 0) return make_error(ErrorCode::unavailable, "resolve {}: {}", host, gai_strerror(error));
+  return AddressList(addresses, freeaddrinfo);
+}
+
+Result<std::unique_ptr<Socket>> create_socket(const addrinfo& address, const std::string& name, int& descriptor) {
+  descriptor = ::socket(address.ai_family, kSocketType, 0);
+  if (descriptor < 0) return make_error(ErrorCode::unavailable, "create socket for {}: {}", name, describe_errno());
+  return std::make_unique<Socket>(descriptor, name);
+}
+
+// Returns the numeric host and port.
+std::pair<std::string, int> get_local_address(int descriptor) {
+  sockaddr_storage storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t size = sizeof storage;
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  FTA_CHECK(getsockname(descriptor, address, &size) == 0);
+  FTA_CHECK(getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
+                        NI_NUMERICHOST | NI_NUMERICSERV) == 0);
+  return {host.data(), std::stoi(port.data())};
+}
+
+TlsContext create_tls_context(const SSL_METHOD* method) {
+  ignore_sigpipe();
+  TlsContext context(SSL_CTX_new(method), SSL_CTX_free);
+  FTA_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  // HTTP's own framing detects truncation.
+  SSL_CTX_set_options(context.get(), SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  return context;
+}
+
+}  // namespace
+
+Result<TlsContext> create_server_tls_context(const std::string& certificate_file, const std::string& key_file) {
+  TlsContext context = create_tls_context(TLS_server_method());
+  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return make_error(ErrorCode::invalid_argument, "load tls_certificate_file '{}' and tls_key_file '{}': {}",
+                      certificate_file, key_file, describe_tls_error());
+  }
+  return context;
+}
+
+Result<TlsContext> create_client_tls_context(const std::string& ca_file) {
+  TlsContext context = create_tls_context(TLS_client_method());
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+  if ((ca_file.empty() ? SSL_CTX_set_default_verify_paths(context.get())
+                       : SSL_CTX_load_verify_file(context.get(), ca_file.c_str())) != 1) {
+    return make_error(ErrorCode::invalid_argument, "load tls_ca_file '{}': {}", ca_file, describe_tls_error());
+  }
+  return context;
+}
+
+Result<std::unique_ptr<Socket>> Socket::connect(const std::string& host, int port, double timeout_s,
+                                                const std::stop_token& stop) {
+  const auto connect_to = [&](const addrinfo& address) -> Result<std::unique_ptr<Socket>> {
+    int descriptor = -1;
+    auto socket = FTA_TRY(create_socket(address, fmt::format("{}:{}", host, port), descriptor));
+    if (::connect(descriptor, address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS) {
+      return socket->make_failure("connect to", describe_errno());
+    }
+    socket->set_timeout(timeout_s, timeout_s);
+    socket->set_stop_token(stop);
+    FTA_TRY(socket->wait_for(POLLOUT, "connect to"));
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error, &size);
+    if (error != 0) return socket->make_failure("connect to", describe_errno(error));
+    return socket;
+  };
+  const AddressList addresses = FTA_TRY(resolve_host(host, port));
+  for (const addrinfo* address = addresses.get();; address = address->ai_next) {
+    auto socket = connect_to(*address);
+    if (socket || address->ai_next == nullptr) return socket;
+  }
+}
+
+Result<std::unique_ptr<Socket>> Socket::listen(const std::string& address, int port) {
+  const AddressList addresses = FTA_TRY(resolve_host(address, port));
+  int descriptor = -1;
+  auto socket = FTA_TRY(create_socket(*addresses, fmt::format("{}:{}", address, port), descriptor));
+  enable_option(descriptor, SOL_SOCKET, SO_REUSEADDR);
+  if (bind(descriptor, addresses->ai_addr, addresses->ai_addrlen) != 0 || ::listen(descriptor, SOMAXCONN) != 0) {
+    return socket->make_failure("listen on", describe_errno());
+  }
+  return socket;
+}
+
+Socket::Socket(int descriptor, std::string peer_name) : descriptor_(descriptor), peer_name_(std::move(peer_name)) {
+  enable_option(descriptor_, IPPROTO_TCP, TCP_NODELAY);
+}
+
+Socket::~Socket() {
+  stop_callback_.reset();
+  SSL_free(tls_);
+  close(descriptor_);
+}
+
+Result<std::unique_ptr<Socket>> Socket::accept() {
+  const auto accept_connection = [&] { return accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); };
+  return std::make_unique<Socket>(static_cast<int>(FTA_TRY(run_system_call(POLLIN, "accept on", accept_connection))),
+                                  "the client");
+}
+
+int Socket::get_local_port() const { return get_local_address(descriptor_).second; }
+
+bool Socket::is_bound_to_loopback() const {
+  const std::string host = get_local_address(descriptor_).first;
+  return host.starts_with("127.") || host == "::1";
+}
+
+Status Socket::start_tls(const TlsContext& context, const std::string& expected_host) {
+  tls_ = SSL_new(context.get());
+  FTA_CHECK(tls_ != nullptr && SSL_set_fd(tls_, descriptor_) == 1);
+  const bool is_client = !expected_host.empty();
+  if (is_client && X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_), expected_host.c_str()) != 1 &&
+      (SSL_set1_host(tls_, expected_host.c_str()) != 1 || SSL_set_tlsext_host_name(tls_, expected_host.c_str()) != 1)) {
+    return make_failure("TLS handshake with", "invalid host name");
+  }
+  const auto result =
+      run_tls_call("TLS handshake with", [&] { return is_client ? SSL_connect(tls_) : SSL_accept(tls_); });
+  if (const long verdict = SSL_get_verify_result(tls_); verdict != X509_V_OK) {
+    return make_error(ErrorCode::unauthenticated, "verify the certificate of {}: {}", peer_name_,
+                      X509_verify_cert_error_string(verdict));
+  }
+  if (!result) return tl::unexpected(result.error());
+  if (*result == 0) return make_failure("TLS handshake with", "connection closed");
+  return {};
+}
+
+void Socket::set_timeout(double timeout_s, double total_s) {
+  timeout_s_ = timeout_s;
+  deadline_s_ = get_monotonic_s() + total_s;
+}
+
+void Socket::set_stop_token(const std::stop_token& stop) {
+  stop_callback_.reset();
+  stop_ = stop;
+  if (stop.stop_possible()) stop_callback_.emplace(stop, [this] { shutdown(descriptor_, SHUT_RDWR); });
+}
+
+Result<size_t> Socket::read_some(std::span<char> buffer) {
+  if (get_monotonic_s() > deadline_s_) return make_error(ErrorCode::timeout, "read from {}: timed out", peer_name_);
+  const int size = static_cast<int>(std::min<size_t>(buffer.size(), INT_MAX));
+  auto result = tls_ != nullptr
+                    ? run_tls_call("read from", [&] { return SSL_read(tls_, buffer.data(), size); })
+                    : run_system_call(POLLIN, "read from", [&] { return recv(descriptor_, buffer.data(), size, 0); });
+  if (stop_.stop_requested()) return make_failure("read from", {});
+  return result;
+}
+
+Status Socket::write(std::span<const std::string_view> parts) {
+  if (tls_ != nullptr) return write_tls(parts);
+  boost::container::small_vector<iovec, 8> vectors;
+  for (const std::string_view part : parts) {
+    if (!part.empty()) vectors.push_back({const_cast<char*>(part.data()), part.size()});
+  }
+  for (size_t index = 0; index < vectors.size();) {
+    const msghdr message{.msg_iov = &vectors[index], .msg_iovlen = std::min<size_t>(vectors.size() - index, IOV_MAX)};
+    size_t sent_bytes =
+        FTA_TRY(run_system_call(POLLOUT, "write to", [&] { return sendmsg(descriptor_, &message, MSG_NOSIGNAL); }));
+    while (index < vectors.size() && sent_bytes >= vectors[index].iov_len) sent_bytes -= vectors[index++].iov_len;
+    if (sent_bytes > 0) {
+      vectors[index] = {static_cast<char*>(vectors[index].iov_base) + sent_bytes, vectors[index].iov_len - sent_bytes};
+    }
+  }
+  return {};
+}
+
+// Small parts are joined, so that a head and a short body form one record.
+Status Socket::write_tls(std::span<const std::string_view> parts) {
+  const auto write_all = [&](std::string_view data) -> Status {
+    while (!data.empty()) {
+      const int size = static_cast<int>(std::min<size_t>(data.size(), INT_MAX));
+      const size_t sent_bytes = FTA_TRY(run_tls_call("write to", [&] { return SSL_write(tls_, data.data(), size); }));
+      if (sent_bytes == 0) return make_failure("write to", "connection closed");
+      data.remove_prefix(sent_bytes);
+    }
+    return {};
+  };
+  std::string joined;
+  for (const std::string_view part : parts) {
+    if (joined.size() + part.size() <= kTlsRecordBytes) {
+      joined += part;
+      continue;
+    }
+    FTA_TRY(write_all(std::exchange(joined, {})));
+    FTA_TRY(write_all(part));
+  }
+  return write_all(joined);
+}
+
+Status Socket::write_file(const File& file, int64_t offset, int64_t size) {
+  ignore_sigpipe();
+  std::string block(tls_ != nullptr ? std::min(size, kFileBlockBytes) : 0, '\0');
+  for (const int64_t end = offset + size; offset < end;) {
+    size_t sent_bytes = 0;
+    if (tls_ != nullptr) {
+      sent_bytes = FTA_TRY(file.read_at(offset, {block.data(), std::min<size_t>(block.size(), end - offset)}));
+      FTA_TRY(write_tls(std::array{std::string_view(block.data(), sent_bytes)}));
+    } else {
+      sent_bytes = FTA_TRY(run_system_call(POLLOUT, "send a file to", [&] {
+        off_t position = offset;
+        return sendfile(descriptor_, file.descriptor(), &position, end - offset);
+      }));
+    }
+    if (sent_bytes == 0) return make_error(ErrorCode::io_error, "{} ends at {}, before {}", file.path(), offset, end);
+    offset += static_cast<int64_t>(sent_bytes);
+  }
+  return {};
+}
+
+void Socket::shut_down_writing() {
+  if (tls_ != nullptr) SSL_shutdown(tls_);
+  shutdown(descriptor_, SHUT_WR);
+}
+
+bool Socket::is_peer_closed() const { return has_event(descriptor_, POLLRDHUP); }
+
+bool Socket::is_readable() const { return has_event(descriptor_, POLLIN | POLLRDHUP); }
+
+tl::unexpected<Error> Socket::make_failure(std::string_view operation, std::string_view cause) const {
+  if (stop_.stop_requested()) return make_error(ErrorCode::cancelled, "{} {}: cancelled", operation, peer_name_);
+  return make_error(ErrorCode::unavailable, "{} {}: {}", operation, peer_name_, cause);
+}
+
+Status Socket::wait_for(short events, std::string_view operation) const {
+  const double timeout_s = std::min(timeout_s_, deadline_s_ - get_monotonic_s());
+  const int timeout_ms = static_cast<int>(std::clamp<double>(std::ceil(timeout_s * 1000), 0, INT_MAX));
+  pollfd request{descriptor_, events, 0};
+  int ready_count = 0;
+  while ((ready_count = poll(&request, 1, timeout_ms)) < 0 && errno == EINTR) continue;
+  if (ready_count < 0 || stop_.stop_requested()) return make_failure(operation, describe_errno());
+  if (ready_count > 0) return {};
+  return make_error(ErrorCode::timeout, "{} {}: timed out after {:.3g} s", operation, peer_name_, timeout_s_);
+}
+
+Result<size_t> Socket::run_system_call(short events, std::string_view operation, const std::function<ssize_t()>& call) {
+  while (true) {
+    const ssize_t result = call();
+    if (result >= 0) return result;
+    if (errno != EAGAIN && errno != EINTR) return make_failure(operation, describe_errno());
+    FTA_TRY(wait_for(events, operation));
+  }
+}
+
+Result<size_t> Socket::run_tls_call(std::string_view operation, const std::function<int()>& call) {
+  while (true) {
+    ERR_clear_error();
+    const int result = call();
+    if (result > 0) return result;
+    const int error = SSL_get_error(tls_, result);
+    if (error == SSL_ERROR_ZERO_RETURN) return 0;
+    if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) {
+      return make_failure(operation, describe_tls_error());
+    }
+    FTA_TRY(wait_for(error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT, operation));
+  }
+}
+
+}  // namespace fta::http

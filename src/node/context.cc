@@ -1,0 +1,22 @@
+#include "node/context.h"
+
+namespace fta::node {
+
+void NodeContext::add_route(std::string method, std::string path, auth::Permission permission,
+                            std::function<Status(http::Exchange&, const auth::Principal&)> handler) const {
+  router.add_route(std::move(method), std::move(path),
+                   [&tokens = tokens, permission, handler = std::move(handler)](http::Exchange& exchange) -> Status {
+                     const auto principal =
+                         FTA_TRY(tokens.authenticate(exchange.request().headers.get("Authorization")));
+                     FTA_TRY(principal->require(permission));
+                     return handler(exchange, *principal);
+                   });
+}
+
+http::ClientOptions make_client_options(const ClusterConfig& config, std::string bearer_token) {
+  return {.io_timeout_s = config.settings.idle_timeout_s,
+          .bearer_token = std::move(bearer_token),
+          .tls_ca_file = config.settings.tls_ca_file};
+}
+
+}  // namespace fta::node

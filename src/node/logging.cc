@@ -1,0 +1,48 @@
+#include "node/logging.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "common/json.h"
+
+namespace fta::node {
+namespace {
+
+// Writes `text`, or the record's message if there is none, as a JSON string.
+class JsonStringFlag final : public spdlog::custom_flag_formatter {
+ public:
+  explicit JsonStringFlag(std::optional<std::string> text = {}) : text_(std::move(text)) {}
+
+  void format(const spdlog::details::log_msg& record, const std::tm&, spdlog::memory_buf_t& output) override {
+    const std::string_view message(record.payload.data(), record.payload.size());
+    output.append(json::serialize(json::string_view(text_ ? *text_ : message)));
+  }
+
+  std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<JsonStringFlag>(text_); }
+
+ private:
+  std::optional<std::string> text_;
+};
+
+}  // namespace
+
+std::unique_ptr<spdlog::formatter> create_log_formatter(std::string node_name) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  formatter->add_flag<JsonStringFlag>('N', std::move(node_name)).add_flag<JsonStringFlag>('J');
+  formatter->set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l","node":%N,"thread":%t,"message":%J})");
+  return formatter;
+}
+
+Status configure_logging(const std::string& node_name, const std::string& level_name) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  spdlog::set_formatter(create_log_formatter(node_name));
+  const auto level = spdlog::level::from_str(level_name);
+  if (level == spdlog::level::off) {
+    return make_error(ErrorCode::invalid_argument, "log_level '{}' is not debug, info, warning or error", level_name);
+  }
+  spdlog::set_level(level);
+  return {};
+}
+
+}  // namespace fta::node

@@ -1,0 +1,77 @@
+#include "node/node.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/histogram.h>
+#include <prometheus/text_serializer.h>
+
+namespace fta::node {
+namespace {
+
+// Other methods share one label value, so that clients cannot create time series.
+constexpr std::array kMeasuredMethods = {"GET", "HEAD", "PUT", "POST", "DELETE", "PROPFIND", "MKCOL", "MOVE", "COPY"};
+
+// Returns a ServerOptions::on_exchange callback.
+auto create_request_observer(prometheus::Registry& registry) {
+  auto& counts = prometheus::BuildCounter()
+                     .Name("fta_http_requests_total")
+                     .Help("HTTP requests served, by method and status")
+                     .Register(registry);
+  auto& durations = prometheus::BuildHistogram()
+                        .Name("fta_http_request_duration_seconds")
+                        .Help("Time from the first byte of a request to the last byte of its response")
+                        .Register(registry);
+  return [&counts, &durations](const http::Request& request, int status, double duration_s) {
+    static const prometheus::Histogram::BucketBoundaries buckets_s = {0.001, 0.005, 0.025, 0.1, 0.5, 2.5, 10, 60, 300};
+    const std::string method = std::ranges::count(kMeasuredMethods, request.method) > 0 ? request.method : "other";
+    counts.Add({{"method", method}, {"status", std::to_string(status)}}).Increment();
+    durations.Add({{"method", method}}, buckets_s).Observe(duration_s);
+  };
+}
+
+void add_monitoring_routes(const NodeContext& context) {
+  for (const char* method : {"GET", "HEAD"}) {
+    context.router.add_route(method, "/healthz", [](http::Exchange& exchange) {
+      return exchange.respond({200, {{"Content-Type", "text/plain"}}, "ok\n"});
+    });
+  }
+  context.add_route("GET", "/metrics", auth::Permission::authenticated,
+                    [&metrics = context.metrics](http::Exchange& exchange, const auth::Principal&) {
+                      return exchange.respond({200,
+                                               {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
+                                               prometheus::TextSerializer().Serialize(metrics.Collect())});
+                    });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig& node_config) {
+  std::unique_ptr<Node> node(new Node());
+  node->node_config_ = node_config;
+  node->config_ = std::move(config);
+  node->tokens_ = FTA_TRY(auth::TokenAuthority::load(node->config_));
+  // The token has no expiry, so that a clock jump cannot separate the nodes.
+  std::string token =
+      FTA_TRY(node->tokens_->create_token({"node:" + node->node_config_.name, "fta.internal", std::nullopt}));
+  node->client_ = http::Client(make_client_options(node->config_, std::move(token)));
+  node->membership_ = FTA_TRY(catalog::Membership::join(node->config_, node->node_config_));
+  node->context_.emplace(NodeContext{node->config_, node->node_config_, *node->membership_, node->router_,
+                                     node->client_, *node->tokens_, node->metrics_});
+  add_monitoring_routes(node->context());
+  return node;
+}
+
+Result<std::unique_ptr<http::Server>> Node::start_server() {
+  const Settings& settings = config_.settings;
+  return http::Server::start({.listen_address = node_config_.listen_address,
+                              .port = node_config_.port,
+                              .max_connections = settings.max_connections,
+                              .idle_timeout_s = settings.idle_timeout_s,
+                              .io_timeout_s = settings.idle_timeout_s,
+                              .tls_certificate_file = settings.tls_certificate_file,
+                              .tls_key_file = settings.tls_key_file,
+                              .allow_plaintext = settings.allow_plaintext,
+                              .on_exchange = create_request_observer(metrics_)},
+                             router_);
+}
+
+}  // namespace fta::node

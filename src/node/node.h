@@ -1,0 +1,31 @@
+// The part of an ftad process that is the same for every role.
+#pragma once
+
+#include "node/context.h"
+
+namespace fta::node {
+
+class Node {
+ public:
+  // Joins the cluster and adds the routes /healthz and /metrics.
+  static Result<std::unique_ptr<Node>> join(ClusterConfig config, const NodeConfig& node_config);
+
+  NodeContext& context() { return *context_; }
+
+  // Starts to listen. Destroy the server before the roles whose handlers it calls.
+  Result<std::unique_ptr<http::Server>> start_server();
+
+ private:
+  Node() = default;
+
+  ClusterConfig config_;
+  NodeConfig node_config_;
+  prometheus::Registry metrics_;
+  std::unique_ptr<auth::TokenAuthority> tokens_;
+  std::unique_ptr<catalog::Membership> membership_;
+  http::Client client_;
+  http::Router router_;
+  std::optional<NodeContext> context_;
+};
+
+}  // namespace fta::node
