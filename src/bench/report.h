@@ -58,6 +58,8 @@ struct Report {
              drain_s, archive_wait_p99_s, interactive_wait_p50_s, interactive_wait_p99_s, campaign_wait_p99_s,
              put_latency_p99_s, delete_latency_max_s, reclaim_delay_max_s, dead_bytes, archived_bytes, tape_read_bytes,
              mount_count, drive_seconds, counts, violations, unfinished)
+
+  bool is_successful() const { return violation_count == 0 && unfinished_count == 0; }
 };
 
 // Returns the smallest sample that at least `percent` percent of `samples` do not exceed, or 0 without samples.

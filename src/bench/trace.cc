@@ -6,6 +6,7 @@
 
 #include "common/json.h"
 #include "common/path.h"
+#include "common/settings.h"
 
 namespace fta::bench {
 namespace {
@@ -48,13 +49,9 @@ Status parse_header(const json::object& line, Trace& trace) {
   if (!cluster.is_object()) return make_error(kInvalid, "cluster: expected an object");
   trace.settings = {{"flush_s", "0.1"}, {"reclaim_deadline_s", "600"}, {"libraries", "2"}};
   for (const auto& [key, value] : cluster.get_object()) {
-    if (key == "preload_capacity_bytes") {
-      trace.preload_capacity_bytes = FTA_TRY(get_member<int64_t>(cluster.get_object(), "preload_capacity_bytes"));
-    } else if (value.is_string()) {
-      trace.settings[key] = std::string_view(value.get_string());
-    } else {
-      trace.settings[key] = value.is_double() ? fmt::to_string(value.get_double()) : json::serialize(value);
-    }
+    std::string text = value.is_string() ? std::string(value.get_string()) : json::serialize(value);
+    if (value.is_double()) text = fmt::to_string(value.get_double());
+    FTA_TRY(trace.apply_assignment(std::string(key) + "=" + text));
   }
   return {};
 }
@@ -124,6 +121,20 @@ Status check_preloads_distinct(const std::vector<Preload>& preloads) {
 
 bool Trace::has_faults() const {
   return std::ranges::any_of(operations, [](const Operation& entry) { return entry.kind == OperationKind::kill; });
+}
+
+Status Trace::apply_assignment(const std::string& assignment) {
+  const size_t separator = assignment.find('=');
+  const std::string key = assignment.substr(0, separator);
+  const std::string value = separator == std::string::npos ? "" : assignment.substr(separator + 1);
+  if (key == "preload_capacity_bytes") {
+    preload_capacity_bytes = static_cast<int64_t>(FTA_TRY(parse_quantity(key, value)));
+    return {};
+  }
+  Settings parsed_settings;
+  FTA_TRY(fta::apply_assignment(parsed_settings, assignment));
+  settings[key] = value;
+  return {};
 }
 
 Result<Trace> parse_trace(std::istream& input) {

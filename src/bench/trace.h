@@ -21,7 +21,7 @@ struct Preload {
   int64_t tape = 0;
 };
 
-enum class OperationKind { put, recall, get, delete_paths, delete_prefix, set_drives_up, kill };
+BOOST_DEFINE_ENUM_CLASS(OperationKind, put, recall, get, delete_paths, delete_prefix, set_drives_up, kill)
 
 struct Operation {
   int64_t line_number = 0;  // From 1; seeds the content of a put.
@@ -42,6 +42,9 @@ struct Trace {
   std::vector<Operation> operations;            // In time order; ties keep the order written.
 
   bool has_faults() const;
+
+  // Overrides a key of the header. `assignment` is KEY=VALUE.
+  Status apply_assignment(const std::string& assignment);
 };
 
 // Accepts CRLF, a byte order mark and blank lines. An error is invalid_argument and starts with "line N: ".

@@ -25,13 +25,17 @@ Result<CartridgeWriter> CartridgeWriter::create(const std::filesystem::path& lib
 
 Result<catalog::ImportedFile> CartridgeWriter::append(FileId file_id, int copy_number, const std::string& path,
                                                       std::string_view content) {
-  const FileHeader header{file_id, std::ssize(content), compute_adler32(content), copy_number, path};
-  const catalog::ImportedFile imported{file_id, path, header.size, header.adler32, position_, header.get_length()};
+  return append({file_id, std::ssize(content), compute_adler32(content), copy_number, path},
+                make_memory_source(content));
+}
+
+Result<catalog::ImportedFile> CartridgeWriter::append(const FileHeader& header, const ByteSource& payload) {
+  const catalog::ImportedFile imported{header.file_id, header.path, header.size,
+                                       header.adler32, position_,   header.get_length()};
   if (position_ + imported.length > capacity_bytes_) {
     return make_error(ErrorCode::end_of_tape, "{} bytes at position {} exceed the capacity of {} bytes",
                       imported.length, position_, capacity_bytes_);
   }
-  const ByteSource payload = make_memory_source(content);
   for (SegmentEncoder encoder(header); !encoder.is_finished();) {
     const std::string records = FTA_TRY(encoder.encode_next(payload));
     FTA_TRY(file_.write_at(position_, records));

@@ -20,6 +20,8 @@ class CartridgeWriter {
   // Errors: end_of_tape.
   Result<catalog::ImportedFile> append(FileId file_id, int copy_number, const std::string& path,
                                        std::string_view content);
+  // For a file that does not fit in memory.
+  Result<catalog::ImportedFile> append(const FileHeader& header, const ByteSource& payload);
 
   // Syncs the cartridge and releases its lock.
   Status finish();

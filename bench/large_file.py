@@ -1,0 +1,141 @@
+#!/usr/bin/python3
+"""Check that memory does not depend on file size.
+
+Uploads one file with curl to a new default cluster, waits for both tape copies, evicts it, recalls it, compares it,
+and checks the peak resident size of every ftad process. Needs five times the file size of free disk space.
+"""
+
+import argparse
+import hashlib
+import json
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+ARCHIVE_PATH = "/bench/large-file"
+BLOCK_BYTES = 8 << 20
+MAX_RESIDENT_BYTES = 512 << 20
+STEP_TIMEOUT_S = 1800
+DISK_COPY_COUNT = 5  # The source, two replicas and two tape copies.
+
+
+class Cluster:
+    def __init__(self, bin_directory: Path, directory: Path) -> None:
+        self.program, self.directory = bin_directory / "fta", directory
+
+    def run_fta(self, *arguments: str) -> str:
+        command = [str(self.program), *arguments, "--dir", str(self.directory)]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def read_description(self) -> Any:
+        return json.loads((self.directory / "cluster.json").read_text())
+
+    def make_curl_command(self, path: str, *arguments: str) -> list[str]:
+        description = self.read_description()
+        return ["curl", "--silent", "--show-error", "--fail", "--location", "--noproxy", "*", *arguments,
+                "--header", f"Authorization: Bearer {description['admin_token']}", description["endpoints"][0] + path]
+
+    def post_json(self, path: str, body: object) -> Any:
+        command = self.make_curl_command(path, "--json", json.dumps(body))
+        return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout or "null")
+
+    def get_locality(self) -> str:
+        return str(self.post_json("/api/v1/archiveinfo", {"paths": [ARCHIVE_PATH]})[0]["locality"])
+
+    def get_peak_resident_bytes(self) -> dict[str, int]:
+        peaks = {}
+        for node in self.read_description()["nodes"]:
+            if node["role"] != "catalog":
+                status = Path(f"/proc/{node['pid']}/status").read_text()
+                peaks[node["name"]] = 1024 * int(re.findall(r"VmHWM:\s*(\d+) kB", status)[0])
+        return peaks
+
+
+def wait_until(predicate: Callable[[], bool], description: str) -> None:
+    start_s = time.monotonic()
+    while not predicate():
+        if time.monotonic() - start_s > STEP_TIMEOUT_S:
+            sys.exit(f"the file was not {description} within {STEP_TIMEOUT_S} s")
+        time.sleep(0.2)
+    print(f"{description} in {time.monotonic() - start_s:.1f} s", flush=True)
+
+
+def write_random_file(path: Path, size: int) -> str:
+    """Returns the SHA-256 of the content."""
+    digest = hashlib.sha256()
+    with open("/dev/urandom", "rb") as source, path.open("wb") as output:
+        for offset in range(0, size, BLOCK_BYTES):
+            block = source.read(min(BLOCK_BYTES, size - offset))
+            digest.update(block)
+            output.write(block)
+    return digest.hexdigest()
+
+
+def download_file(cluster: Cluster) -> str:
+    """Returns the SHA-256 of the content."""
+    with subprocess.Popen(cluster.make_curl_command(ARCHIVE_PATH), stdout=subprocess.PIPE) as curl:
+        digest = subprocess.run(["openssl", "sha256", "-r"], stdin=curl.stdout, stdout=subprocess.PIPE, check=True)
+    if curl.returncode != 0:
+        sys.exit(f"the download failed: curl exited with status {curl.returncode}")
+    return digest.stdout.split()[0].decode()
+
+
+def check_round_trip(cluster: Cluster, source_path: Path, size: int) -> None:
+    expected_digest = write_random_file(source_path, size)
+    start_s = time.monotonic()
+    subprocess.run(cluster.make_curl_command(ARCHIVE_PATH, "--upload-file", str(source_path)), check=True)
+    print(f"uploaded {size / 1e9:g} GB in {time.monotonic() - start_s:.1f} s", flush=True)
+    source_path.unlink()
+
+    wait_until(lambda: cluster.get_locality() == "DISK_AND_TAPE", "archived")
+    for directory in cluster.read_description()["library_directories"]:
+        if not any(path.stat().st_size > size for path in Path(directory).glob("*.tape")):
+            sys.exit(f"no tape in {directory} holds {size} bytes")
+    cluster.post_json("/api/v1/release/none", {"paths": [ARCHIVE_PATH]})
+    wait_until(lambda: cluster.get_locality() == "TAPE", "evicted")
+    cluster.post_json("/api/v1/stage", {"files": [{"path": ARCHIVE_PATH}]})
+    wait_until(lambda: cluster.get_locality() == "DISK_AND_TAPE", "recalled")
+
+    start_s = time.monotonic()
+    digest = download_file(cluster)
+    if digest != expected_digest:
+        sys.exit(f"downloaded SHA-256 {digest}, expected {expected_digest}")
+    print(f"downloaded identical content in {time.monotonic() - start_s:.1f} s")
+
+    peaks = cluster.get_peak_resident_bytes()
+    print("peak resident MiB:", ", ".join(f"{name} {peak / 2**20:.0f}" for name, peak in peaks.items()))
+    if max(peaks.values()) > MAX_RESIDENT_BYTES:
+        sys.exit(f"an ftad process exceeded {MAX_RESIDENT_BYTES >> 20} MiB")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size-bytes", type=int, default=10_000_000_000)
+    parser.add_argument("--bin-directory", type=Path, default=Path(__file__).resolve().parents[1] / "build/release/bin")
+    parser.add_argument("--temporary-directory", type=Path, default=Path(tempfile.gettempdir()))
+    arguments = parser.parse_args()
+    size = arguments.size_bytes
+    free_bytes = shutil.disk_usage(arguments.temporary_directory).free
+    if size <= 0 or free_bytes < DISK_COPY_COUNT * size:
+        parser.error(f"--size-bytes must be from 1 to {free_bytes // DISK_COPY_COUNT}, given the free disk space")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("interrupted"))
+    with tempfile.TemporaryDirectory(prefix="fta-large-file-", dir=arguments.temporary_directory) as directory:
+        cluster = Cluster(arguments.bin_directory, Path(directory))
+        capacity = max(2 * size, 10**9)
+        cluster.run_fta("cluster", "up", f"--set=buffer_capacity_bytes={capacity}",
+                        f"--set=tape_capacity_bytes={capacity}")
+        try:
+            check_round_trip(cluster, Path(directory) / "source", size)
+        finally:
+            cluster.run_fta("cluster", "down")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,77 @@
+// The state that the flows of one generate_load call share. Private to load_generator.cc and the *_flow.cc files.
+#pragma once
+
+#include <mutex>
+
+#include "bench/load_generator.h"
+#include "bench/task_pool.h"
+#include "bench/user_tokens.h"
+
+namespace fta::bench {
+
+// Thread-safe.
+class LoadRun {
+ public:
+  LoadRun(const Testbed& testbed, std::span<const Operation> operations, UserTokens tokens);
+
+  const Testbed& testbed() const { return testbed_; }
+  double get_due_s(const Operation& operation) const { return start_s_ + operation.time_s; }
+
+  // Options that retry until the run stops, with the admin token or with the user's token for `kind`.
+  client::CallOptions make_call_options() const;
+  client::CallOptions make_call_options(const Operation& operation, OperationKind kind) const;
+
+  // Each kind of request has its own threads, so that a backlog of one delays no other.
+  TaskPool& put_pool() { return put_pool_; }
+  TaskPool& read_pool() { return read_pool_; }
+  TaskPool& poll_pool() { return poll_pool_; }
+  TaskPool& delete_pool() { return delete_pool_; }
+  TaskPool& drive_pool() { return drive_pool_; }
+  TaskPool& kill_pool() { return kill_pool_; }
+
+  // Each ends a wait now.
+  void record_put(const Operation& put);
+  void record_archival(const Operation& put);
+  void record_recall(const Operation& recall, bool is_buffer_hit);
+  void record_delete(const Operation& deletion);
+
+  // A recall has one item for each path, and any other operation has one.
+  void finish_item(const Operation& operation);
+  // Gives up `item_count` items, which makes the operation unfinished. Ignored once the run is stopping.
+  void fail_items(const Operation& operation, const Error& error, int64_t item_count = 1);
+
+  // Returns when no item is pending or progress has stalled, and no task is running.
+  LoadOutcome wait();
+
+ private:
+  struct Progress {
+    int64_t pending_count = 0;
+    std::optional<double> acknowledged_s;  // Puts only.
+    bool has_failed = false;
+  };
+
+  Progress& get_progress(const Operation& operation) { return progress_[&operation - operations_.data()]; }
+  void record_stall(const Operation& operation, double end_s);
+
+  const Testbed& testbed_;
+  const std::span<const Operation> operations_;
+  const UserTokens tokens_;
+  std::stop_source stop_source_;
+  std::mutex mutex_;
+  std::vector<Progress> progress_;
+  int64_t pending_count_ = 0;
+  double last_progress_s_ = 0;
+  LoadOutcome outcome_;
+  TaskPool put_pool_{256};
+  TaskPool read_pool_{128};
+  TaskPool poll_pool_{64};
+  TaskPool delete_pool_{64};
+  TaskPool drive_pool_{1};  // Keeps the order of the trace.
+  TaskPool kill_pool_{4};
+  double start_s_ = 0;
+};
+
+// The pause between two polls. It grows with the number of files polled, which bounds the load on the catalog.
+double get_poll_interval_s(int64_t polled_file_count);
+
+}  // namespace fta::bench
