@@ -1,0 +1,5 @@
+add_executable(ftad ftad.cc)
+target_link_libraries(ftad fta_admin fta_buffer fta_gateway fta_node fta_scheduler fta_tape)
+
+add_executable(fta fta.cc)
+target_link_libraries(fta fta_cli)

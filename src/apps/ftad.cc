@@ -1,0 +1,94 @@
+// The daemon: runs one node of a cluster.
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "admin/admin_api.h"
+#include "buffer/buffer_node.h"
+#include "common/fault_point.h"
+#include "gateway/gateway.h"
+#include "node/logging.h"
+#include "node/node.h"
+#include "scheduler/scheduler.h"
+#include "tape/tape_server.h"
+
+namespace fta {
+namespace {
+
+// Every role recovers from a crash at any point, so termination needs no cleanup.
+void exit_on_signal(int) { _exit(EXIT_SUCCESS); }
+
+Status configure_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGTERM, exit_on_signal);
+  std::signal(SIGINT, exit_on_signal);
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("get", "RLIMIT_NOFILE");
+  limit.rlim_cur = limit.rlim_max;
+  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("raise", "RLIMIT_NOFILE");
+  return {};
+}
+
+[[noreturn]] void exit_with_error(const Error& error) {
+  spdlog::critical("{}", error.message);
+  _exit(error.code == ErrorCode::halted ? catalog::Membership::kHaltExitStatus : EXIT_FAILURE);
+}
+
+[[noreturn]] void serve_requests(node::Node& node) {
+  const auto server = node.start_server();
+  if (!server) exit_with_error(server.error());
+  spdlog::info("ftad {} listens on {}:{}", FTA_VERSION, node.context().node.listen_address, (*server)->get_port());
+  while (true) pause();
+}
+
+// Returns only on failure.
+Status run_role(node::Node& node) {
+  node::NodeContext& context = node.context();
+  if (context.node.role == Role::buffer) {
+    const auto buffer_node = FTA_TRY(buffer::BufferNode::start(context));
+    const auto gateway = gateway::start_gateway(context, *buffer_node);
+    FTA_TRY(admin::start_admin_api(context));
+    serve_requests(node);
+  }
+  if (context.node.role == Role::tape) {
+    const auto tape_server = FTA_TRY(tape::start_tape_server(context));
+    serve_requests(node);
+  }
+  const auto scheduler = FTA_TRY(scheduler::start_scheduler(context));
+  serve_requests(node);
+}
+
+// Returns only on failure.
+Status run_node(const std::string& config_file, const std::string& node_name) {
+  FTA_TRY(node::configure_logging(node_name, "info"));
+  FTA_TRY(configure_process());
+  const ClusterConfig config = FTA_TRY(load_cluster_config(config_file));
+  FTA_TRY(node::configure_logging(node_name, config.settings.log_level));
+  const auto node_config = std::ranges::find(config.nodes, node_name, &NodeConfig::name);
+  if (node_config == config.nodes.end() || node_config->role == Role::catalog) {
+    return make_error(ErrorCode::invalid_argument, "{} has no buffer, tape or scheduler node named '{}'", config_file,
+                      node_name);
+  }
+  set_fault_directory(std::filesystem::path(node_config->data_directory) / "faults");
+  const auto node = FTA_TRY(node::Node::join(config, *node_config));
+  return run_role(*node);
+}
+
+}  // namespace
+}  // namespace fta
+
+int main(int argc, char** argv) try {
+  CLI::App application("Runs one buffer, tape or scheduler node of an FTA cluster.", "ftad");
+  std::string config_file;
+  std::string node_name;
+  application.add_option("--config", config_file, "The ftad.json that `fta cluster up` wrote")->required();
+  application.add_option("--node", node_name, "The name of this node in that file")->required();
+  application.set_version_flag("--version", FTA_VERSION);
+  CLI11_PARSE(application, argc, argv);
+  fta::exit_with_error(fta::run_node(config_file, node_name).error());
+} catch (const std::exception& exception) {
+  fta::exit_with_error({fta::ErrorCode::internal, exception.what()});
+}
