@@ -1,0 +1,59 @@
+"""The status and the explanations, in states that a running cluster leaves too quickly to observe."""
+
+import pytest
+
+
+def get_wait_codes(catalog, path):
+    return [reason["code"] for reason in catalog.require("explain_file", path=path)]
+
+
+def test_queue_counts_are_exact_before_and_after_folding(catalog):
+    def get_counts():
+        status = catalog.require("get_status")
+        return status["queues"]["archive_jobs"], status["buffer"]["unarchived_bytes"]
+
+    catalog.put("/a")
+    assert get_counts() == (2, 100)
+    catalog.require("get_scheduler_view", term=catalog.term, last_tick=0)
+    catalog.put("/b")
+    catalog.claim(catalog.mount(1, "write"))
+    catalog.claim(catalog.mount(4, "write"))
+    assert get_counts() == (4, 200)
+    assert catalog.require("get_status")["buffer"]["oldest_unarchived_age_s"] > 0
+
+
+def test_counters_outlive_their_incarnation(catalog):
+    for mount_count in (3, 4):
+        node = catalog.register("restarted", "tape")
+        catalog.require("send_heartbeat", **node, report={"counters": {"mount_count": mount_count}, "alarms": []})
+    assert catalog.require("get_status")["tape"]["mount_count"] == 7
+
+
+def test_archive_explanations(catalog):
+    file_id = catalog.put("/a")
+    catalog.require("set_tapes_disabled", names=["L1-000001", "L1-000002", "L1-000003"], is_disabled=True)
+    assert get_wait_codes(catalog, "/a") == ["queued", "no_tape"]
+    catalog.require("send_heartbeat", **catalog.servers[0], report={"alarms": ["pool 1 has no scratch tape"]})
+    assert catalog.require("explain_file", path="/a")[0]["detail"].endswith("; pool pool-0 has no scratch tape")
+    mount = catalog.mount(1, "write")
+    catalog.claim(mount)
+    assert get_wait_codes(catalog, "/a")[0] == "writing"
+    catalog.require("defer_archive_job", mount_id=mount["mount_id"], file_id=file_id, copy_number=1, retry_delay_s=9)
+    assert get_wait_codes(catalog, "/a")[0] == "deferred"
+    catalog.query("UPDATE nodes SET is_alive = false WHERE role = 'buffer'")
+    assert get_wait_codes(catalog, "/a") == ["no_replica", "no_replica"]
+
+
+@pytest.mark.parametrize("mount_kind, expected_code", [("read", "reading"), ("verify", "tape_busy")])
+def test_recall_explanations(catalog, mount_kind, expected_code):
+    catalog.put("/a")
+    catalog.archive()
+    catalog.evict_all()
+    catalog.stage("/a")
+    assert get_wait_codes(catalog, "/a") == ["no_buffer_space"]
+    catalog.require("send_heartbeat", **catalog.buffers[0], report={"buffer": {"recall_available_bytes": 100}})
+    assert get_wait_codes(catalog, "/a") == ["queued"]
+    catalog.mount(catalog.get_value("SELECT tape_id FROM recall_jobs"), mount_kind)
+    assert get_wait_codes(catalog, "/a") == [expected_code]
+    catalog.require("apply_decisions", term=catalog.term, blocked_users=["user"])
+    assert get_wait_codes(catalog, "/a") == ["user_blocked"]
