@@ -34,12 +34,15 @@ class Scenario:
     def add_operation(self, time_s: float, op: str, user: str, **fields: Any) -> None:
         self.operations.append({"t": round(time_s, 4), "op": op, "user": user, **fields})
 
+    def draw_size(self) -> int:
+        return self.random.randint(*self.size_range)
+
     def draw_times(self, rate_per_s: float, duration_s: float) -> list[float]:
         return sorted(self.random.uniform(0, duration_s) for _ in range(int(rate_per_s * duration_s)))
 
     def add_preloads(self, tape_count: int, files_per_tape: int = 40) -> list[str]:
         self.preloads = [
-            {"op": "preload", "path": f"/old/t{tape}/f{index}", "size": self.random.randint(*self.size_range), "tape": tape}
+            {"op": "preload", "path": f"/old/t{tape}/f{index}", "size": self.draw_size(), "tape": tape}
             for tape in range(tape_count) for index in range(files_per_tape)
         ]
         return [preload["path"] for preload in self.preloads]
@@ -54,12 +57,13 @@ class Scenario:
             file_counts[detector] += 1
             path = f"{directory}f{file_counts[detector]}"
             datasets.setdefault(directory, []).append(path)
-            self.add_operation(time_s, "put", "daq", path=path, size=self.random.randint(*self.size_range))
+            self.add_operation(time_s, "put", "daq", path=path, size=self.draw_size())
         return datasets
 
     def add_analysts(self, paths: list[str], requests_per_s: float, duration_s: float) -> None:
         for time_s in self.draw_times(requests_per_s, duration_s):
-            self.add_operation(time_s, "recall", f"analyst{self.random.randrange(20)}", paths=[self.random.choice(paths)])
+            user = f"analyst{self.random.randrange(20)}"
+            self.add_operation(time_s, "recall", user, paths=[self.random.choice(paths)])
 
     def add_mixed_load(self, scale: float, duration_s: float) -> list[str]:
         paths = self.add_preloads(1000)

@@ -169,6 +169,14 @@ std::map<LibraryId, LibraryMounts> list_running_mounts(const ClusterState& state
   return libraries;
 }
 
+// How long a mount runs before `demand` can preempt it. The fewer the drives, the more of their time a remount wastes.
+double get_quantum_s(const ClusterState& state, const Demand& demand) {
+  const Tuning& tuning = state.tuning;
+  if (demand.priority < tuning.urgent_priority) return tuning.long_quantum_cycles * state.model.cycle_s;
+  const int drive_count = state.libraries.at(demand.tape->library_id).usable_drive_count;
+  return tuning.short_quantum_cycles * std::clamp(16.0 / drive_count, 1.0, 4.0) * state.model.cycle_s;
+}
+
 // True if `demand` should end the mount of another kind that holds its tape.
 bool should_interrupt(const ClusterState& state, const Demand& demand, bool has_idle_drive) {
   const catalog::MountInfo& mount = *demand.tape->drive->mount;
@@ -204,9 +212,7 @@ std::vector<MountId> select_preemptions(const ClusterState& state, const std::ve
     // A surplus mount wastes its drive, so it stops even if other drives are about to be idle.
     const bool has_surplus = !library.candidates.empty() && library.candidates.front().priority == 0;
     if (!has_surplus && library.ending_count-- > 0) continue;
-    const double quantum_s =
-        state.model.cycle_s *
-        (demand.priority >= tuning.urgent_priority ? tuning.short_quantum_cycles : tuning.long_quantum_cycles);
+    const double quantum_s = get_quantum_s(state, demand);
     for (auto victim = library.candidates.begin(); victim != library.candidates.end(); ++victim) {
       if (victim->priority * tuning.preemption_factor >= demand.priority) break;
       if (victim->age_s < (victim->priority < kBackgroundPriority ? state.model.cycle_s : quantum_s)) continue;

@@ -32,7 +32,8 @@ std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id,
   const size_t max_count = std::min<size_t>(demands.size() + queue.job_count, state.count_usable_drives(pool));
   for (size_t index = 0; index < std::max(max_count, demands.size()); ++index) {
     const double wait_s = index == 0 ? age_s + horizon_s : work_s / index - horizon_s;
-    if (wait_s <= 0) break;
+    const bool is_further_mount = index > 0 && index >= demands.size();
+    if (wait_s <= (is_further_mount ? state.tuning.write_start_priority * target_wait_s : 0)) break;
     if (index == demands.size())
       demands.push_back({.kind = MountKind::write, .is_repack = is_repack, .pool_id = pool_id});
     demands[index].priority = kMinWritePriority + wait_s / target_wait_s;
@@ -68,7 +69,8 @@ void add_write_demands(const ClusterState& state, const ReclaimPlan& plan, FairS
         size_write_mounts(state, pool_id, false, ingest_wait_s), state.now_s, demands);
     // Rewrites outrank the reads that feed them, so that repack does not accumulate in the buffer.
     const double max_priority = std::max(0.5, 1.2 * plan.max_priority);
-    std::vector<Demand> repack_demands = size_write_mounts(state, pool_id, true, repack_wait_s / max_priority);
+    std::vector<Demand> repack_demands =
+        size_write_mounts(state, pool_id, true, repack_wait_s / std::max(2.0, max_priority));
     for (Demand& demand : repack_demands) demand.priority = std::min(demand.priority, max_priority);
     fair_share.add_demands({fmt::format("repack/{}", pool_id), max_priority * drive_count / 2, 4 * repack_wait_s},
                            std::move(repack_demands), state.now_s, demands);

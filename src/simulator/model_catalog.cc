@@ -175,7 +175,8 @@ void ModelCatalog::queue_recall(size_t file_index, bool is_rerouting) {
   });
   const ModelFile::Request request = file.requests.empty()
                                          ? ModelFile::Request{.file_count = kRepackFileCount}
-                                         : std::ranges::min(file.requests, {}, &ModelFile::Request::file_count);
+                                         : *std::ranges::min_element(file.requests.rbegin(), file.requests.rend(), {},
+                                                                     &ModelFile::Request::file_count);
   const bool is_same_user = file.recall_job && file.recall_job->user == request.user;
   const double created_at_s = is_same_user ? file.recall_job->oldest_at_s : now_s;
   remove_recall_job(file);

@@ -112,8 +112,11 @@ BEGIN
         FROM tape_copies WHERE file_id = file.file_id) copies
   ORDER BY NOT is_healthy, is_rerouting AND cost >= 900, is_current = is_rerouting, cost, hashint4(tape_id) LIMIT 1;
   IF NOT FOUND THEN RETURN false; END IF;
-  SELECT user_name, (SELECT file_count FROM stage_requests WHERE request_id = stage_files.request_id) file_count
-  INTO owner FROM stage_files WHERE file_id = file.file_id ORDER BY 2 LIMIT 1;
+  -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
+  SELECT request.* INTO owner
+  FROM stage_files, LATERAL (SELECT user_name, file_count, created_at_s FROM stage_requests
+                             WHERE request_id = stage_files.request_id OFFSET 0) request
+  WHERE file_id = file.file_id ORDER BY file_count, created_at_s DESC LIMIT 1;
   INSERT INTO recall_jobs AS queued (file_id, tape_id, position, size, created_at_s, user_name, request_file_count)
   VALUES (file.file_id, source.tape_id, source.position, file.size, get_time(), coalesce(owner.user_name, ''),
           coalesce(owner.file_count, 1e9))

@@ -1,0 +1,240 @@
+#include <gmock/gmock.h>
+
+#include "scheduler/test_support.h"
+
+namespace fta::scheduler {
+namespace {
+
+using catalog::QueueKind;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::UnorderedElementsAre;
+
+class PolicyTest : public testing::Test, protected TestCluster {};
+
+TEST_F(PolicyTest, StartsOneWriteMountAtOnceForOneFile) {
+  add_drives(4);
+  add_scratch_tapes(10);
+  add_queue(QueueKind::archive, 1, "", 1);
+  EXPECT_THAT(decide_tapes(MountKind::write), SizeIs(1));
+}
+
+TEST_F(PolicyTest, SizesWriteMountsFromTheIngestRate) {
+  add_drives(100);
+  add_scratch_tapes(200);
+  ClusterState state(settings, {.write_start_priority = 0});
+  state.apply_view(view);
+  QueueSummary& held = add_queue(QueueKind::held_archive, 1, "", 0);
+  add_queue(QueueKind::archive, 1, "", 100).byte_count = 100;
+  view.is_snapshot = false;
+  for (int tick = 0; tick < 1000; ++tick) {  // 20 drives' worth arrives, and is claimed at once.
+    view.now_s += 0.05;
+    held.byte_count += kDriveSecondBytes;
+    state.apply_view(view);
+  }
+  EXPECT_NEAR(Policy().decide(state).mounts.size(), 20, 1);
+}
+
+TEST_F(PolicyTest, PrefersLoadedThenPartlyWrittenTapesWithRoom) {
+  add_drives(3);
+  const TapeId scratch_id = add_scratch_tapes(10).tape_id;
+  add_written_tape(0.999);
+  const TapeId partial_id = add_written_tape(0.5).tape_id;
+  const TapeId loaded_id = view.drives[1].loaded_tape_id = add_written_tape(0.1).tape_id;
+  add_queue(QueueKind::archive, 1, "", 100);
+  EXPECT_THAT(decide_tapes(MountKind::write), ElementsAre(loaded_id, partial_id, testing::Le(scratch_id)));
+  EXPECT_EQ(decide().mounts.front().drive_id, view.drives[1].drive_id);
+}
+
+TEST_F(PolicyTest, KeepsTheSpareTapeForRepack) {
+  add_drives(2);
+  add_written_tape();
+  add_scratch_tapes(1);
+  add_queue(QueueKind::archive, 1, "", 5);
+  EXPECT_THAT(decide().mounts, IsEmpty());
+  EXPECT_THAT(alarms, Contains(HasSubstr("no scratch tape")));
+  add_queue(QueueKind::repack_archive, 1, "", 5);
+  EXPECT_THAT(decide().mounts, ElementsAre(testing::Field(&catalog::MountDecision::is_repack, true)));
+}
+
+TEST_F(PolicyTest, ServesANewSmallRequestBeforeAnOldCampaign) {
+  add_drives(2);
+  add_mount(0, MountKind::read, add_recalls("a", 50, 1e4), 1);
+  add_recalls("a", 50, 1e4);
+  const TapeId tape_id = add_recalls("b", 1);
+  EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(tape_id));
+}
+
+TEST_F(PolicyTest, DividesDrivesEquallyBetweenCampaigns) {
+  add_drives(8);
+  for (int index = 0; index < 100; ++index) add_recalls("a", 50, 1e4);
+  const TapeId first_id = add_recalls("b", 50, 100);
+  for (int index = 0; index < 9; ++index) add_recalls("b", 50, 100);
+  EXPECT_EQ(std::ranges::count_if(decide_tapes(MountKind::read), [&](TapeId id) { return id >= first_id; }), 4);
+}
+
+TEST_F(PolicyTest, PreemptsOneLongMountAfterItsQuantum) {
+  add_drives(2);
+  add_mount(0, MountKind::read, add_recalls("a", 50), 0.1);
+  add_mount(1, MountKind::read, add_recalls("a", 50), 0.1);
+  add_recalls("b", 1, 10);
+  EXPECT_THAT(decide().stopped_mount_ids, IsEmpty());
+  view.now_s += 20;
+  EXPECT_THAT(decide().stopped_mount_ids, SizeIs(1));
+  view.drives[0].mount->should_stop = true;
+  EXPECT_THAT(decide().stopped_mount_ids, IsEmpty());
+}
+
+TEST_F(PolicyTest, InterruptsAWriteForAReadOfItsTape) {
+  add_drives(2);
+  const TapeId tape_id = add_written_tape(0.5).tape_id;
+  const MountId mount_id = add_mount(0, MountKind::write, tape_id, 60);
+  add_queue(QueueKind::archive, 1, "", 1);
+  add_queue(QueueKind::recall, tape_id.value, "a", 1);
+  EXPECT_THAT(decide().stopped_mount_ids, ElementsAre(mount_id));
+}
+
+TEST_F(PolicyTest, ExpeditesASmallRequestOnATapeWithALongQueue) {
+  add_drives(1);
+  const TapeId tape_id = add_recalls("a", 40);
+  add_mount(0, MountKind::read, tape_id, 1);
+  EXPECT_THAT(decide().expedited_tape_ids, IsEmpty());
+  add_queue(QueueKind::recall, tape_id.value, "b", 1);
+  EXPECT_THAT(decide().expedited_tape_ids, ElementsAre(tape_id));
+}
+
+TEST_F(PolicyTest, MountsNothingThatCannotLand) {
+  add_drives(4);
+  for (int index = 0; index < 4; ++index) add_recalls("a", 1);
+  buffer.max_recall_file_bytes = buffer.recall_available_bytes = 2 * kDriveSecondBytes;
+  EXPECT_THAT(decide().mounts, SizeIs(2));
+  buffer.max_recall_file_bytes = kDriveSecondBytes - 1;
+  EXPECT_THAT(decide().mounts, IsEmpty());
+}
+
+TEST_F(PolicyTest, BlocksAUserWhosePinsFillTheShareWhileOthersWait) {
+  add_drives(2);
+  const MountId mount_id = add_mount(0, MountKind::read, add_recalls("a", 50), 1);
+  add_queue(QueueKind::pin, 0, "a", 1).byte_count = 0.8 * buffer.recall_limit_bytes;
+  buffer.recall_available_bytes = 0.2 * buffer.recall_limit_bytes;
+  EXPECT_THAT(*decide().blocked_users, IsEmpty());
+  const TapeId tape_id = add_recalls("b", 1);
+  EXPECT_THAT(*decide().blocked_users, ElementsAre("a"));
+  EXPECT_THAT(decide().stopped_mount_ids, ElementsAre(mount_id));
+  EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(tape_id));
+}
+
+TEST_F(PolicyTest, ReroutesRecallsOfUnusableTapesAndLibraries) {
+  add_drives(1);
+  add_drives(1, 2);
+  view.drives[1].is_usable = false;
+  const TapeId disabled_id = add_recalls("a", 1);
+  view.tapes.back().is_disabled = true;
+  const TapeId failed_id = add_recalls("a", 1);
+  view.tapes.back().retry_at_s = view.now_s + 5;
+  const TapeId stranded_id = add_recalls("a", 1, 0, 2);
+  const catalog::ApplyDecisions decisions = decide();
+  EXPECT_THAT(decisions.mounts, IsEmpty());
+  EXPECT_THAT(decisions.rerouted_tape_ids, ElementsAre(disabled_id, failed_id, stranded_id));
+  EXPECT_GE(decisions.library_costs.at(1).read_cost, 1000);
+}
+
+TEST_F(PolicyTest, MovesATapeOutOfAFailedOrDownDrive) {
+  add_drives(2);
+  const TapeId tape_id = view.drives[0].loaded_tape_id = add_recalls("a", 1);
+  view.tapes.back().failed_drive_id = view.drives[0].drive_id;
+  EXPECT_THAT(decide_tapes(MountKind::unload), ElementsAre(tape_id));
+  view.drives[0].is_usable = false;
+  EXPECT_THAT(decide_tapes(MountKind::unload), ElementsAre(tape_id));
+  view.drives[0].is_usable = true;
+  view.drives[0].loaded_tape_id = {};
+  EXPECT_EQ(decide().mounts.at(0).drive_id, view.drives[1].drive_id);
+}
+
+TEST_F(PolicyTest, RepacksTwinsTogetherInTimeForTheDeadline) {
+  settings.reclaim_deadline_s = 1000;
+  for (const int64_t library : {1, 2}) {
+    add_drives(4, library);
+    delete_bytes(add_written_tape(1, library), 0.01, 100);
+    add_scratch_tapes(10, library);
+  }
+  EXPECT_THAT(decide().repack_tape_ids, IsEmpty());
+  view.now_s += 650;
+  EXPECT_THAT(decide().repack_tape_ids, UnorderedElementsAre(TapeId{1}, TapeId{12}));
+  EXPECT_THAT(alarms, IsEmpty());
+  view.now_s += 100;
+  decide();
+  EXPECT_THAT(alarms, Contains(HasSubstr("reclaim_deadline_s is at risk for 2 tapes")));
+}
+
+TEST_F(PolicyTest, RepacksEarlyWhenMostlyDeadOrShortOfScratch) {
+  add_drives(16);
+  catalog::TapeInfo& tape = add_written_tape();
+  delete_bytes(tape, 0.3, 100);
+  add_scratch_tapes(2);
+  EXPECT_THAT(decide().repack_tape_ids, ElementsAre(tape.tape_id));
+  add_scratch_tapes(10);
+  EXPECT_THAT(decide().repack_tape_ids, IsEmpty());
+  std::swap(tape.live_bytes, tape.dead_bytes);
+  EXPECT_THAT(decide().repack_tape_ids, ElementsAre(tape.tape_id));
+}
+
+TEST_F(PolicyTest, StartsNoMoreRepacksThanTheFreeSpaceHolds) {
+  add_drives(16);
+  for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);
+  add_scratch_tapes(1);
+  EXPECT_THAT(decide().repack_tape_ids, SizeIs(1));
+}
+
+TEST_F(PolicyTest, StopsAWriteBeforeItsTapeIsTooLongToRepack) {
+  add_drives(1);
+  add_scratch_tapes(10);
+  const MountId mount_id = add_mount(0, MountKind::write, add_written_tape(0.8).tape_id, 40);
+  EXPECT_THAT(decide().stopped_mount_ids, IsEmpty());
+  settings.reclaim_deadline_s = 60;
+  EXPECT_THAT(decide().stopped_mount_ids, ElementsAre(mount_id));
+}
+
+TEST_F(PolicyTest, ErasesReclaimedTapesAndTails) {
+  add_drives(4);
+  catalog::TapeInfo& reclaimed = add_scratch_tapes(5);
+  reclaimed.dead_bytes = 1;
+  reclaimed.oldest_delete_at_s = view.now_s;
+  catalog::TapeInfo& torn = add_written_tape(0.5);
+  torn.tail_since_s = view.now_s;
+  EXPECT_THAT(decide_tapes(MountKind::erase), UnorderedElementsAre(reclaimed.tape_id, torn.tape_id));
+  for (int index = 0; index < 10; ++index) add_recalls("a", 50);
+  EXPECT_THAT(decide_tapes(MountKind::erase), IsEmpty());
+  reclaimed.oldest_delete_at_s = view.now_s - 0.8 * settings.reclaim_deadline_s;
+  EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(reclaimed.tape_id));
+}
+
+TEST_F(PolicyTest, VerifiesAfterTheIntervalAndYieldsToUsers) {
+  add_drives(1);
+  const TapeId tape_id = add_written_tape().tape_id;
+  EXPECT_THAT(decide().mounts, IsEmpty());
+  view.now_s += settings.tape_verify_interval_s;
+  EXPECT_THAT(decide_tapes(MountKind::verify), ElementsAre(tape_id));
+  const MountId mount_id = add_mount(0, MountKind::verify, tape_id, 10);
+  add_recalls("a", 50);
+  EXPECT_THAT(decide().stopped_mount_ids, ElementsAre(mount_id));
+}
+
+TEST_F(PolicyTest, BaselinesFollowTheirRules) {
+  add_drives(1);
+  add_scratch_tapes(5);
+  const TapeId oldest_id = add_recalls("a", 50, 100);
+  add_queue(QueueKind::archive, 1, "", 1, 50);
+  settings.scheduling_policy = SchedulingPolicy::fifo;
+  EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(oldest_id));
+  settings.scheduling_policy = SchedulingPolicy::cta;
+  EXPECT_THAT(decide_tapes(MountKind::write), SizeIs(1));
+  view.queues.back().oldest_at_s = view.now_s;  // Now under both of its thresholds.
+  EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(oldest_id));
+}
+
+}  // namespace
+}  // namespace fta::scheduler

@@ -1,0 +1,73 @@
+#include "simulator/simulation.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+namespace fta::simulator {
+namespace {
+
+// A file of 1,000,000 bytes takes 1 s, and a locate 0.1 s per file.
+constexpr const char* kHeader =
+    R"({"version":1,"cluster":{"drives":4,"tapes":40,"tape_capacity_bytes":100000000,"drive_rate_bytes_per_s":1000000,)"
+    R"("mount_s":3,"unmount_s":5,"full_locate_s":10,"flush_s":0.3,"reclaim_deadline_s":400}})"
+    "\n";
+
+Result<bench::Report> simulate_lines(const std::string& lines, const SimulationOptions& options = {}) {
+  std::istringstream input(kHeader + lines);
+  return simulate(FTA_TRY(bench::parse_trace(input)), options);
+}
+
+std::string format_preloads(int tape_count, int files_per_tape) {
+  std::string lines;
+  for (int index = 0; index < tape_count * files_per_tape; ++index) {
+    lines += fmt::format(R"({{"op":"preload","path":"/old/{}","size":1000000,"tape":{}}})"
+                         "\n",
+                         index, index / files_per_tape);
+  }
+  return lines;
+}
+
+TEST(SimulationTest, ChargesARecallItsMountLocateAndTransfer) {
+  const auto report =
+      simulate_lines(format_preloads(1, 21) + R"({"t":1,"op":"recall","user":"analyst","paths":["/old/20"]})");
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_NEAR(report->interactive_wait_p99_s, 3 + 2 + 1, 0.15);
+  EXPECT_EQ(report->mount_count, 1);
+}
+
+TEST(SimulationTest, EveryPolicyFinishesAMixedLoadAndReclaimsInTime) {
+  std::string lines = format_preloads(4, 30);
+  for (int index = 0; index < 100; ++index) {
+    lines += fmt::format(R"({{"t":{0},"op":"put","user":"u","path":"/new/{0}","size":500000}})"
+                         "\n"
+                         R"({{"t":{0},"op":"{1}","user":"u","paths":["/old/{2}"]}})"
+                         "\n",
+                         index, index % 5 == 0 ? "delete" : "recall", index * 7 % 120);
+  }
+  lines += R"({"t":40,"op":"kill","role":"tape","restart_after_s":15})";
+  for (const std::string policy : {"adaptive", "fifo", "cta"}) {
+    SCOPED_TRACE(policy);
+    const auto report = simulate_lines(lines, {.settings = {"scheduling_policy=" + policy}});
+    ASSERT_TRUE(report) << report.error().message;
+    EXPECT_EQ(report->unfinished_count, 0);
+    EXPECT_EQ(report->archived_bytes, 50'000'000);
+    EXPECT_THAT(report->reclaim_delay_max_s, testing::Optional(testing::AllOf(testing::Gt(0), testing::Le(400))));
+  }
+}
+
+TEST(SimulationTest, ReportsWorkThatNoDriveCanFinish) {
+  const auto report = simulate_lines(R"({"t":0,"op":"set_drives_up","count":1})"
+                                     "\n"
+                                     R"({"t":1,"op":"put","user":"u","path":"/a","size":1})",
+                                     {.tick_cycles = 0.5});
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_EQ(report->unfinished_count, 1);
+}
+
+TEST(SimulationTest, NamesAnUnknownTuningKey) {
+  EXPECT_THAT(simulate_lines("", {.tunings = {"speed=2"}}).error().message, testing::HasSubstr("speed=2"));
+}
+
+}  // namespace
+}  // namespace fta::simulator
