@@ -1,1 +1,1 @@
-fta_add_module(gateway LIBRARIES fta_buffer TEST_LIBRARIES pugixml)
+fta_add_module(gateway LIBRARIES fta_buffer Boost::url pugixml)
