@@ -3,3 +3,7 @@ target_link_libraries(ftad fta_admin fta_buffer fta_gateway fta_node fta_schedul
 
 add_executable(fta fta.cc)
 target_link_libraries(fta fta_cli)
+
+add_executable(fta-bench fta_bench.cc)
+target_link_libraries(fta-bench fta_bench)
+add_dependencies(fta-bench fta ftad)
