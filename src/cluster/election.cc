@@ -72,6 +72,7 @@ Status Election::try_to_approve_promotion() {
   for (const auto& entry : candidacy.reports) {
     FTA_TRY(members_.call<json::value>(*members_.find_node(entry.first), "/reserve", reservation));
   }
+  FTA_TRY(postgresql_.create_replication_slots());
   spdlog::info("approved the promotion at timeline {}, LSN {:X}; {} members answered, synchronous standby: {}",
                wal.timeline, wal.lsn, candidacy.reports.size(), is_synchronous_standby);
   forced_until_s_ = 0;

@@ -21,11 +21,11 @@ struct EtcdState {
 struct MemberState {
   EtcdState etcd;
   bool is_primary = false;
-  bool can_commit = false;  // It is the primary, and has the synchronous standby that it needs.
+  bool is_protected = false;  // It is the primary, and has named the synchronous standby that it needs.
   bool is_caught_up = false;
   int failure_count = 0;  // Starts in which a program failed, since it was last caught up.
   std::string message;    // The last failure, or the reason why it does not lead.
-  FTA_FIELDS(MemberState, etcd, is_primary, can_commit, is_caught_up, failure_count, message)
+  FTA_FIELDS(MemberState, etcd, is_primary, is_protected, is_caught_up, failure_count, message)
 };
 
 // Thread-safe.

@@ -12,7 +12,8 @@ constexpr const char* kMarkingScript = R"sh(#!/bin/sh
 program="$(dirname "$0")/real/$(basename "$0")"
 [ "$1" = --help ] && exec "$program" --help
 directory="$(dirname "$0")/.."
-touch "$directory/{0}" && sync "$directory" && "$program" "$@" && rm "$directory/{0}" && sync "$directory"
+touch "$directory/{0}" && sync "$directory" && {{ "$program" "$@"{1}; }} &&
+  rm "$directory/{0}" && sync "$directory"
 )sh";
 
 Status create_program_directory(const Settings& settings, const MemberDirectory& directory) {
@@ -27,9 +28,10 @@ Status create_program_directory(const Settings& settings, const MemberDirectory&
       return make_system_error("symlink", name);
     }
   }
-  const std::string script = fmt::format(fmt::runtime(kMarkingScript), Postgresql::kChangeMarker);
-  FTA_TRY(directory.write("bin/pg_rewind", script, 0700));
-  return directory.write("bin/pg_basebackup", script, 0700);
+  FTA_TRY(directory.write("bin/pg_rewind", fmt::format(kMarkingScript, Postgresql::kChangeMarker, ""), 0700));
+  // A clone fails if its source is promoted meanwhile, and Patroni would repeat it only after 5 s.
+  const char* retry = R"( || "$program" "$@")";
+  return directory.write("bin/pg_basebackup", fmt::format(kMarkingScript, Postgresql::kChangeMarker, retry), 0700);
 }
 
 // Patroni runs curl to ask the supervisor whether it may promote.
@@ -56,7 +58,8 @@ json::object make_local_configuration(const Members& members, const NodeConfig& 
                        {"username", "root"},
                        {"password", members.secrets().etcd_password}};
   if (members.has_tls()) {
-    user.insert({{"sslmode", "verify-full"}, {"sslrootcert", settings.tls_ca_file}});
+    // Patroni reaches its own server as "localhost", which the certificate need not name.
+    user.insert({{"sslmode", "verify-ca"}, {"sslrootcert", settings.tls_ca_file}});
     api.insert({{"certfile", settings.tls_certificate_file},
                 {"keyfile", settings.tls_key_file},
                 {"cafile", settings.tls_ca_file}});
@@ -77,7 +80,7 @@ json::object make_local_configuration(const Members& members, const NodeConfig& 
           {"restapi", api},
           {"etcd3", etcd},
           {"postgresql", postgresql},
-          {"watchdog", json::object{{"mode", "off"}}},
+          {"watchdog", json::object{{"mode", "off"}, {"safety_margin", -1}}},
           {"log", json::object{{"level", settings.log_level == "debug" ? "INFO" : "WARNING"}}}};
 }
 

@@ -36,17 +36,25 @@ constexpr const char* kWalQuery = R"sql(
 
 std::string format_megabytes(int64_t byte_count) { return fmt::format("{}MB", byte_count >> 20); }
 
-}  // namespace
+catalog::AbandonCheck make_timeout_check() {
+  return [deadline_s = get_monotonic_s() + kQueryTimeoutS] { return get_monotonic_s() > deadline_s; };
+}
 
-Result<WalState> query_wal_state(const Members& members, const NodeConfig& node) {
-  const double deadline_s = get_monotonic_s() + kQueryTimeoutS;
-  const catalog::AbandonCheck is_overdue = [&] { return get_monotonic_s() > deadline_s; };
+// The connection accepts both SQL and replication commands.
+Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node) {
   auto parameters = catalog::make_connection_parameters(members.settings(), node);
   parameters.insert({{"user", "postgres"},
                      {"dbname", "postgres"},
                      {"password", members.secrets().superuser_password},
                      {"replication", "database"}});
-  const auto connection = FTA_TRY(catalog::Connection::open(parameters, is_overdue));
+  return catalog::Connection::open(parameters, make_timeout_check());
+}
+
+}  // namespace
+
+Result<WalState> query_wal_state(const Members& members, const NodeConfig& node) {
+  const auto connection = FTA_TRY(connect_as_superuser(members, node));
+  const catalog::AbandonCheck is_overdue = make_timeout_check();
   WalQueryRow row = FTA_TRY(connection->execute(kWalQuery, {}, is_overdue).and_then(parse_json<WalQueryRow>));
   row.timeline = std::stoll(FTA_TRY(connection->execute("IDENTIFY_SYSTEM", {}, is_overdue, 1)));
   for (const NodeConfig& member : members.nodes()) {
@@ -72,7 +80,7 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       {"wal_level", "replica"},
       {"wal_log_hints", "on"},
       {"wal_compression", "lz4"},
-      {"wal_retrieve_retry_interval", "100ms"},
+      {"wal_retrieve_retry_interval", "200ms"},
       {"wal_sender_timeout", "15s"},
       {"wal_receiver_timeout", "15s"},
       {"deadlock_timeout", "100ms"},
@@ -121,6 +129,19 @@ Status Postgresql::initialize() const {
   FTA_TRY(run_child({get_program("initdb"), "--sync-only", staging_path}));
   FTA_TRY(rename_file(staging_path, directory_.get_path(kDataDirectory)));
   return sync_directory(directory_.get_path("."));
+}
+
+Status Postgresql::create_replication_slots() const {
+  const auto connection = FTA_TRY(connect_as_superuser(members_, node_));
+  for (const NodeConfig& member : members_.nodes()) {
+    if (member.name == node_.name) continue;
+    // Patroni's slot name. A node name contains no character that needs quoting.
+    const std::string slot_name = fmt::format("translate('{}', '-.', '__')", member.name);
+    FTA_TRY(connection->execute(fmt::format("SELECT pg_create_physical_replication_slot({0}, true) "
+                                            "WHERE {0} NOT IN (SELECT slot_name FROM pg_replication_slots)", slot_name),
+                                {}, make_timeout_check()));
+  }
+  return {};
 }
 
 Status Postgresql::discard_data() const {

@@ -176,7 +176,7 @@ class Startup {
       if (const auto node = host_.find_node(name); node && state.failure_count >= kMaxMemberFailureCount) {
         return make_error(ErrorCode::internal, "{}: {}. {}", name, state.message, read_log_excerpt(**node));
       }
-      has_primary |= needs_redundancy ? state.can_commit : state.is_primary;
+      has_primary |= state.is_primary;
       caught_up_count += state.is_caught_up ? 1 : 0;
       messages += fmt::format("; {}: {}", name, state.message);
     }

@@ -181,7 +181,7 @@ Status Supervisor::monitor(const std::stop_token& stop) {
     }
     update_state([&](const MemberState& state) {
       is_settled = election_.is_caught_up() && leader && leader->revision != 0 &&
-                   (leader->value != node_.name || state.can_commit);
+                   (leader->value != node_.name || state.is_protected);
     });
   } while (sleep_for(is_settled ? kSettledIntervalS : kUnsettledIntervalS, stop));
   return make_error(ErrorCode::cancelled, "stopping");
@@ -195,7 +195,7 @@ Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
   const bool has_sync_standby = parse_json<SyncState>(sync_entry.value).value_or(SyncState()).sync_standby.has_value();
   update_state([&](MemberState& state) {
     state.is_primary = leader.value == node_.name && own && own->is_primary;
-    state.can_commit = state.is_primary && (has_sync_standby || members_.nodes().size() == 1);
+    state.is_protected = state.is_primary && (has_sync_standby || members_.nodes().size() == 1);
     if (election_.is_caught_up()) state.failure_count = 0;
   });
 

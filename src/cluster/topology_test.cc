@@ -1,0 +1,52 @@
+#include "cluster/topology.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/ports.h"
+
+namespace fta::cluster {
+namespace {
+
+std::vector<std::pair<std::string, int>> list_drive_counts(const ClusterConfig& config) {
+  std::vector<std::pair<std::string, int>> counts;
+  for (const NodeConfig& node : select_nodes(config.nodes, Role::tape)) counts.emplace_back(node.library, node.drive_count);
+  return counts;
+}
+
+TEST(Topology, SplitsDrivesAndTapesEvenly) {
+  Settings settings;
+  settings.tape_servers = 3;
+  settings.drives = 9;
+  settings.tapes = 11;
+  const ClusterConfig config = make_local_topology("/c", settings).value();
+  EXPECT_THAT(list_drive_counts(config),
+              testing::ElementsAre(std::pair("library-0", 3), std::pair("library-1", 4), std::pair("library-0", 2)));
+  EXPECT_EQ(config.libraries[0].tape_count, 6);
+  EXPECT_EQ(config.libraries[1].tape_count, 5);
+  EXPECT_EQ(config.libraries[1].pool, "pool-1");
+}
+
+TEST(Topology, HasNoMoreTapeServersThanDrives) {
+  Settings settings;
+  settings.drives = 2;
+  EXPECT_THAT(list_drive_counts(make_local_topology("/c", settings).value()),
+              testing::ElementsAre(std::pair("library-0", 1), std::pair("library-1", 1)));
+}
+
+TEST(Topology, RejectsCopiesThatShareAFailureDomain) {
+  ClusterConfig config = make_local_topology("/c", {}).value();
+  config.libraries[1].failure_domain = config.libraries[0].failure_domain;
+  EXPECT_THAT(complete_topology(config).error().message, testing::HasSubstr("shares failure domain"));
+}
+
+TEST(PortReservation, ExcludesOthersUntilReleased) {
+  auto reservation = PortReservation::reserve(40, 0).value();
+  const int port = reservation->first_port();
+  EXPECT_EQ(PortReservation::try_reserve(port + 32, 1), nullptr);
+  EXPECT_NE(PortReservation::reserve(1, port).value()->first_port(), port);
+  reservation.reset();
+  EXPECT_EQ(PortReservation::reserve(40, port).value()->first_port(), port);
+}
+
+}  // namespace
+}  // namespace fta::cluster

@@ -1,0 +1,307 @@
+"""R8 for catalog members: old and empty disks, failover, and restarts of the whole catalog."""
+
+import contextlib
+import itertools
+import os
+import pathlib
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+import psycopg2
+import pytest
+
+import harness
+from harness import wait_until
+
+MEMBERS = ["catalog-0", "catalog-1", "catalog-2"]
+OBSERVATION_S = 10  # Twice the leader key's lifetime.
+
+
+class Catalog(harness.Cluster):
+    """A cluster of catalog members only, with a table in which every acknowledged row must survive."""
+
+    def __init__(self, directory):
+        super().__init__(directory)
+        self.acknowledged_ids = set()
+        self.next_ids = itertools.count()
+
+    def wait_until_redundant(self):
+        def is_redundant():
+            return sorted(node["detail"] for node in self.get_nodes("catalog", True)) == ["primary"] + ["standby"] * 2
+        wait_until(is_redundant, 120, "one primary and two caught-up standbys")
+
+    def get_roles(self):
+        """Returns the names of the primary, the synchronous standby and the other standby."""
+        primary = self.wait_for_leader("catalog")
+        synchronous = self.query_catalog("SHOW synchronous_standby_names")[0][0].strip('"')
+        return primary, synchronous, next(name for name in MEMBERS if name not in (primary, synchronous))
+
+    def try_insert(self, name=None):
+        row_id = next(self.next_ids)
+        with contextlib.suppress(psycopg2.Error), contextlib.closing(self.connect_to_catalog(name)) as connection:
+            connection.cursor().execute("INSERT INTO public.probe VALUES (%s)", [row_id])
+            if not connection.notices:  # A warning means that the commit was not replicated.
+                self.acknowledged_ids.add(row_id)
+                return True
+        return False
+
+    def insert_rows(self, count):
+        for _ in range(count):
+            wait_until(self.try_insert, description="a commit")
+
+    def check_rows(self):
+        self.insert_rows(1)
+        expected_ids = set(self.acknowledged_ids)
+        assert expected_ids - {row[0] for row in self.query_catalog("SELECT id FROM public.probe")} == set()
+
+    def check_recovery(self):
+        self.wait_until_redundant()
+        self.check_rows()
+        for name in MEMBERS:
+            wait_until(lambda: self.acknowledged_ids <= {
+                row[0] for row in self.query_catalog("SELECT id FROM public.probe", name=name)})
+
+    def check_no_primary(self):
+        deadline_s = time.monotonic() + OBSERVATION_S
+        while time.monotonic() < deadline_s:
+            with pytest.raises(psycopg2.OperationalError):
+                self.connect_to_catalog()
+            time.sleep(0.05)
+
+    def kill_all(self):
+        self.pause(*MEMBERS)
+        self.kill(*MEMBERS)
+
+    def copy_disk(self, name):
+        """Takes the equivalent of a disk snapshot."""
+        self.pause(name)
+        shutil.copytree(self.get_data_directory(name), self.directory / f"{name}.copy", symlinks=True)
+        self.resume(name)
+
+    def replace_disk(self, name, state):
+        shutil.rmtree(self.get_data_directory(name))
+        if state == "old":
+            shutil.copytree(self.directory / f"{name}.copy", self.get_data_directory(name), symlinks=True)
+
+    def age_disks(self, state):
+        """Prepares replace_disk for every member, and then writes rows that the copies lack."""
+        for name in MEMBERS if state == "old" else []:
+            self.copy_disk(name)
+        self.wait_until_redundant()
+        self.insert_rows(200)
+
+    @contextlib.contextmanager
+    def write_continuously(self):
+        is_done = threading.Event()
+
+        def write_rows():
+            while not is_done.is_set():
+                if not self.try_insert():
+                    time.sleep(0.05)
+        threads = [threading.Thread(target=write_rows, daemon=True) for _ in range(3)]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            is_done.set()
+        for thread in threads:
+            thread.join()
+
+
+@pytest.fixture
+def catalog(make_cluster):
+    catalog = Catalog(make_cluster().directory)
+    catalog.up("--catalog-only", **harness.DEFAULT_SETTINGS, catalog_max_wal_bytes="64MiB", log_level="debug")
+    catalog.wait_until_redundant()
+    catalog.query_catalog("CREATE TABLE public.probe (id int PRIMARY KEY)")
+    catalog.insert_rows(5)
+    return catalog
+
+
+def list_pids(cluster, name, title):
+    """Returns the descendants of node `name` whose command line contains `title`."""
+    listing = subprocess.check_output(["ps", "-ewwo", "pid,ppid,args"], text=True)
+    rows = [line.split(None, 2) for line in listing.splitlines()]
+    pids = {str(cluster.get_node(name)["pid"])}
+    for _ in range(3):
+        pids |= {pid for pid, parent_pid, _ in rows if parent_pid in pids}
+    return [int(pid) for pid, _, command in rows if pid in pids and title in command]
+
+
+@pytest.mark.parametrize("state", ["old", "empty"])
+def test_former_primary_that_starts_first_does_not_lead(catalog, state):
+    catalog.age_disks(state)
+    primary, synchronous, other = catalog.get_roles()
+    catalog.kill_all()
+    catalog.replace_disk(primary, state)
+    catalog.start(primary)
+    catalog.check_no_primary()
+    catalog.start(synchronous, other)
+    assert catalog.wait_for_leader("catalog") != primary
+    catalog.check_recovery()
+
+
+@pytest.mark.parametrize("state", ["old", "empty"])
+@pytest.mark.parametrize("replaced_index", [0, 1], ids=["primary", "synchronous_standby"])
+def test_stale_majority_waits_for_the_member_with_the_commits(catalog, replaced_index, state):
+    catalog.age_disks(state)
+    catalog.kill(stale := catalog.get_roles()[2])
+    catalog.insert_rows(50)
+    holders = catalog.get_roles()[:2]
+    catalog.kill_all()
+    catalog.replace_disk(holders[replaced_index], state)
+    catalog.start(stale, holders[replaced_index])
+    catalog.check_no_primary()
+    catalog.start(holders[1 - replaced_index])
+    assert catalog.wait_for_leader("catalog") == holders[1 - replaced_index]
+    catalog.check_recovery()
+
+
+def test_synchronous_standby_with_an_old_disk_does_not_replace_the_primary(catalog):
+    catalog.age_disks("old")
+    primary, synchronous, other = catalog.get_roles()
+    receiver_pid, = list_pids(catalog, other, "walreceiver")
+    os.kill(receiver_pid, signal.SIGSTOP)
+    catalog.insert_rows(50)
+    catalog.pause(primary)
+    os.kill(receiver_pid, signal.SIGKILL)
+    catalog.kill(synchronous)
+    catalog.replace_disk(synchronous, "old")
+    catalog.kill(primary)
+    catalog.start(synchronous)
+    catalog.check_no_primary()
+    catalog.start(primary)
+    catalog.check_recovery()
+
+
+@pytest.mark.parametrize("state", ["old", "empty"])
+@pytest.mark.parametrize("replaced_index", [0, 1], ids=["primary", "synchronous_standby"])
+def test_member_rejoins_a_running_catalog(catalog, replaced_index, state):
+    catalog.age_disks(state)
+    name = catalog.get_roles()[replaced_index]
+    with catalog.write_continuously():
+        catalog.kill(name)
+        catalog.replace_disk(name, state)
+        catalog.start(name)
+        catalog.wait_until_redundant()
+        # The next failover needs the returned member's vote in etcd.
+        catalog.kill(primary := catalog.wait_for_leader("catalog"))
+        catalog.check_rows()
+        catalog.start(primary)
+    catalog.check_recovery()
+
+
+def test_standby_whose_wal_is_gone_is_cloned_again(catalog):
+    catalog.age_disks("old")
+    name = catalog.get_roles()[2]
+    catalog.query_catalog("CREATE TABLE public.bulk (id int)")
+    (needed_segment,), = catalog.query_catalog("SELECT pg_walfile_name(pg_current_wal_lsn())")
+    needed_path = catalog.get_data_directory(catalog.get_roles()[0]) / "postgresql/pg_wal" / needed_segment
+
+    def has_recycled_wal():
+        catalog.query_catalog("INSERT INTO public.bulk SELECT generate_series(1, 300000)")
+        return not needed_path.exists()
+    wait_until(has_recycled_wal)
+    catalog.kill(name)
+    catalog.replace_disk(name, "old")
+    catalog.start(name)
+    catalog.check_recovery()
+    assert "discarding the data" in catalog.read_log(name)
+
+
+def test_synchronous_standby_that_lags_in_a_bulk_write_is_promoted(catalog):
+    primary, synchronous, other = catalog.get_roles()
+    receiver_pids = [pid for name in (synchronous, other) for pid in list_pids(catalog, name, "walreceiver")]
+    for pid in receiver_pids:
+        os.kill(pid, signal.SIGSTOP)
+    connection = catalog.connect_to_catalog()
+    connection.cursor().execute("BEGIN; CREATE TABLE public.bulk AS SELECT generate_series(1, 1000000)")
+    time.sleep(2.5)  # Patroni publishes the primary's position once a second.
+    catalog.kill(primary)
+    for pid in receiver_pids:
+        os.kill(pid, signal.SIGKILL)
+    catalog.check_rows()
+
+
+def test_deposed_primary_acknowledges_nothing(catalog):
+    primary = catalog.wait_for_leader("catalog")
+    connection = catalog.connect_to_catalog(primary)
+    catalog.pause(primary)
+    catalog.wait_for_leader("catalog", excluded_name=primary)
+    catalog.insert_rows(20)
+    threading.Timer(0.5, catalog.resume, [primary]).start()
+    with pytest.raises(psycopg2.Error):
+        connection.cursor().execute("INSERT INTO public.probe VALUES (-1)")
+    catalog.check_recovery()
+    assert catalog.query_catalog("SELECT id FROM public.probe WHERE id < 0", name=primary) == []
+
+
+@pytest.mark.parametrize("title", ["bin/etcd", "bin/patroni", "postgres -D", "run-catalog-member"])
+def test_primary_recovers_from_the_death_of_one_process(catalog, title):
+    with catalog.write_continuously():
+        primary = catalog.wait_for_leader("catalog")
+        os.kill(list_pids(catalog, primary, title)[0], signal.SIGKILL)
+        time.sleep(1)
+        catalog.start(primary)
+        catalog.check_rows()
+    catalog.check_recovery()
+
+
+def test_restart_recovers_from_sigkill_at_any_stage(catalog):
+    generator = random.Random(int(os.environ.get("FTA_SEED", 1)))
+    with catalog.write_continuously():
+        for _ in range(int(os.environ.get("FTA_FAULT_COUNT", 12))):
+            names = generator.sample(MEMBERS, generator.randint(1, 3))
+            catalog.kill(*names)
+            time.sleep(generator.choice([0, 0, 7]) * generator.random())
+            catalog.start(*names)
+            time.sleep(generator.uniform(0, 6))
+    catalog.check_recovery()
+
+
+def test_operator_can_force_a_promotion_without_a_lost_member(catalog):
+    primary, synchronous, other = catalog.get_roles()
+    catalog.kill_all()
+    catalog.start(synchronous, other)
+    wait_until(lambda: any("waiting for all 3" in node["detail"] for node in catalog.get_nodes("catalog", True)))
+    for name in (synchronous, other):
+        catalog.run_fta("cluster", "force-promotion", name)
+    catalog.check_rows()
+    catalog.start(primary)
+    catalog.check_recovery()
+
+
+def list_stored_files(cluster):
+    directories = cluster.library_directories + [cluster.get_data_directory(name)
+                                                 for name in cluster.get_node_names("buffer")]
+    return {path: path.read_bytes() for directory in directories for path in pathlib.Path(directory).rglob("*")
+            if path.is_file() and path.stat().st_size >= 100_000}
+
+
+def test_catalog_from_an_older_backup_halts_the_nodes_and_destroys_nothing(cluster):
+    catalog = Catalog(cluster.directory)
+    cluster.write_file("/before", os.urandom(100_000))
+    cluster.down()
+    catalog.copy_disk("catalog-0")
+    cluster.up()
+    cluster.write_file("/after", os.urandom(100_000))
+    cluster.wait_until_archived(["/before", "/after"])
+    cluster.down()
+    stored_files = list_stored_files(cluster)
+    assert stored_files
+    for name, state in zip(MEMBERS, ["old", "empty", "empty"]):
+        catalog.replace_disk(name, state)
+
+    cluster.up("--catalog-only")
+    for name in [node["name"] for node in cluster.get_nodes() if node["role"] != "catalog"]:
+        result = subprocess.run([harness.BIN_DIRECTORY / "ftad", "--config", cluster.directory / "ftad.json",
+                                 "--node", name], capture_output=True, text=True, timeout=60)
+        assert result.returncode == 3, result.stdout + result.stderr
+    assert cluster.query_catalog("SELECT halt_reason FROM fta.cluster")[0][0]
+    assert cluster.run_fta("cluster", "up", check=False).returncode != 0
+    assert list_stored_files(cluster) == stored_files
