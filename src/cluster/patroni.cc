@@ -7,14 +7,17 @@
 namespace fta::cluster {
 namespace {
 
-// An interrupted clone or rewind leaves a directory that can look valid, so a marker file brackets both.
-constexpr const char* kMarkingScript = R"sh(#!/bin/sh
+// An unfinished clone or rewind leaves a directory that can look valid, so a marker file brackets both.
+std::string make_marking_script(std::string_view on_failure) {
+  return fmt::format(R"sh(#!/bin/sh
 program="$(dirname "$0")/real/$(basename "$0")"
 [ "$1" = --help ] && exec "$program" --help
 directory="$(dirname "$0")/.."
-touch "$directory/{0}" && sync "$directory" && {{ "$program" "$@"{1}; }} &&
-  rm "$directory/{0}" && sync "$directory"
-)sh";
+touch "$directory/{0}" && sync "$directory" || exit
+"$program" "$@" || {1} || exit
+rm "$directory/{0}" && sync "$directory"
+)sh", Postgresql::kChangeMarker, on_failure);
+}
 
 Status create_program_directory(const Settings& settings, const MemberDirectory& directory) {
   FTA_TRY(directory.remove("bin"));
@@ -28,10 +31,10 @@ Status create_program_directory(const Settings& settings, const MemberDirectory&
       return make_system_error("symlink", name);
     }
   }
-  FTA_TRY(directory.write("bin/pg_rewind", fmt::format(kMarkingScript, Postgresql::kChangeMarker, ""), 0700));
+  // Patroni must not start a server on what a failed rewind left. The supervisor replaces it with a clone.
+  FTA_TRY(directory.write("bin/pg_rewind", make_marking_script("{ kill -KILL $PPID; false; }"), 0700));
   // A clone fails if its source is promoted meanwhile, and Patroni would repeat it only after 5 s.
-  const char* retry = R"( || "$program" "$@")";
-  return directory.write("bin/pg_basebackup", fmt::format(kMarkingScript, Postgresql::kChangeMarker, retry), 0700);
+  return directory.write("bin/pg_basebackup", make_marking_script(R"("$program" "$@")"), 0700);
 }
 
 // Patroni runs curl to ask the supervisor whether it may promote.
@@ -98,7 +101,6 @@ std::string make_dynamic_configuration(const Members& members) {
                                       {"synchronous_mode_strict", has_standby},
                                       {"postgresql",
                                        {{"use_pg_rewind", true},
-                                        {"remove_data_directory_on_rewind_failure", true},
                                         {"parameters", to_json(make_server_parameters(members))}}}});
 }
 

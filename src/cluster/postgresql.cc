@@ -111,12 +111,16 @@ std::string Postgresql::get_program(std::string_view name) const {
   return std::filesystem::path(members_.settings().postgresql_bin_directory) / name;
 }
 
-bool Postgresql::is_empty() const { return !directory_.contains(in_data_directory("global/pg_control")); }
+bool Postgresql::is_empty() const {
+  return !directory_.contains(in_data_directory("global/pg_control")) &&
+         (directory_.contains(kChangeMarker) || !directory_.contains(in_data_directory("base")));
+}
 
 Status Postgresql::initialize() const {
   spdlog::info("all members are empty: creating the database");
   const std::string staging_name = "postgresql.new";
   const std::string staging_path = directory_.get_path(staging_name);
+  FTA_TRY(discard_data());
   FTA_TRY(directory_.remove(staging_name));
   FTA_TRY(run_child({get_program("initdb"), "--no-sync", "--data-checksums", "--encoding=UTF8", "--locale=C",
                      "--username=postgres", "--auth=reject", staging_path}));
@@ -138,7 +142,8 @@ Status Postgresql::create_replication_slots() const {
     // Patroni's slot name. A node name contains no character that needs quoting.
     const std::string slot_name = fmt::format("translate('{}', '-.', '__')", member.name);
     FTA_TRY(connection->execute(fmt::format("SELECT pg_create_physical_replication_slot({0}, true) "
-                                            "WHERE {0} NOT IN (SELECT slot_name FROM pg_replication_slots)", slot_name),
+                                            "WHERE {0} NOT IN (SELECT slot_name FROM pg_replication_slots)",
+                                            slot_name),
                                 {}, make_timeout_check()));
   }
   return {};

@@ -25,7 +25,8 @@ class Postgresql {
 
   // Thread-safe.
   bool is_empty() const;
-  // Thread-safe. Patroni creates the standbys' slots too, but only 2 s after a promotion, and until then nothing commits.
+  // Thread-safe. Patroni creates the standbys' slots too, but only 2 s after a promotion, and until then nothing
+  // commits.
   Status create_replication_slots() const;
 
   // Creates the database. The data directory appears atomically.

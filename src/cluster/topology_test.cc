@@ -9,7 +9,8 @@ namespace {
 
 std::vector<std::pair<std::string, int>> list_drive_counts(const ClusterConfig& config) {
   std::vector<std::pair<std::string, int>> counts;
-  for (const NodeConfig& node : select_nodes(config.nodes, Role::tape)) counts.emplace_back(node.library, node.drive_count);
+  for (const NodeConfig& node : select_nodes(config.nodes, Role::tape))
+    counts.emplace_back(node.library, node.drive_count);
   return counts;
 }
 
