@@ -7,6 +7,10 @@
 namespace fta::cluster {
 namespace {
 
+constexpr const char* kLauncherSource =
+#include "patroni_launcher.inc"
+    ;
+
 // An unfinished clone or rewind leaves a directory that can look valid, so a marker file brackets both.
 std::string make_marking_script(std::string_view on_failure) {
   return fmt::format(R"sh(#!/bin/sh
@@ -16,7 +20,8 @@ directory="$(dirname "$0")/.."
 touch "$directory/{0}" && sync "$directory" || exit
 "$program" "$@" || {1} || exit
 rm "$directory/{0}" && sync "$directory"
-)sh", Postgresql::kChangeMarker, on_failure);
+)sh",
+                     Postgresql::kChangeMarker, on_failure);
 }
 
 Status create_program_directory(const Settings& settings, const MemberDirectory& directory) {
@@ -92,16 +97,15 @@ json::object make_local_configuration(const Members& members, const NodeConfig& 
 std::string make_dynamic_configuration(const Members& members) {
   const int ttl_s = members.settings().catalog_leader_ttl_s;
   const bool has_standby = members.nodes().size() > 1;
-  return json::serialize(json::object{{"ttl", ttl_s},
-                                      {"loop_wait", 1},
-                                      {"retry_timeout", (ttl_s - 1) / 2},
-                                      {"primary_start_timeout", has_standby ? 0 : 300},
-                                      {"maximum_lag_on_failover", int64_t{1} << 62},
-                                      {"synchronous_mode", has_standby},
-                                      {"synchronous_mode_strict", has_standby},
-                                      {"postgresql",
-                                       {{"use_pg_rewind", true},
-                                        {"parameters", to_json(make_server_parameters(members))}}}});
+  return json::serialize(json::object{
+      {"ttl", ttl_s},
+      {"loop_wait", 1},
+      {"retry_timeout", (ttl_s - 1) / 2},
+      {"primary_start_timeout", has_standby ? 0 : 300},
+      {"maximum_lag_on_failover", int64_t{1} << 62},
+      {"synchronous_mode", has_standby},
+      {"synchronous_mode_strict", has_standby},
+      {"postgresql", {{"use_pg_rewind", true}, {"parameters", to_json(make_server_parameters(members))}}}});
 }
 
 Result<pid_t> start_patroni(const Members& members, const NodeConfig& node, const MemberDirectory& directory) {
@@ -109,7 +113,9 @@ Result<pid_t> start_patroni(const Members& members, const NodeConfig& node, cons
   FTA_TRY(directory.write("promote.curl", make_curl_configuration(members, node)));
   const json::object configuration = make_local_configuration(members, node, directory, FTA_TRY(find_program("curl")));
   FTA_TRY(directory.write("patroni.yml", json::serialize(configuration)));
-  return start_child({FTA_TRY(find_program(members.settings().patroni_program)), directory.get_path("patroni.yml")});
+  FTA_TRY(directory.write("bin/patroni", kLauncherSource));
+  return start_child({FTA_TRY(find_program(members.settings().python_program)), directory.get_path("bin/patroni"),
+                      directory.get_path("patroni.yml")});
 }
 
 }  // namespace fta::cluster

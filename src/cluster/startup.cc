@@ -66,7 +66,7 @@ Status check_catalog_programs(const HostPlan& plan) {
   const Settings& settings = plan.config.settings;
   for (const NodeConfig& node : select_nodes(plan.config.nodes, Role::catalog)) {
     if (std::count(plan.node_names.begin(), plan.node_names.end(), node.name) == 0) continue;
-    for (const std::string& program : {settings.postgresql_bin_directory + "/postgres", settings.patroni_program,
+    for (const std::string& program : {settings.postgresql_bin_directory + "/postgres", settings.python_program,
                                        settings.etcd_program, std::string("curl")}) {
       FTA_TRY(find_program(program));
     }

@@ -42,11 +42,11 @@ struct CatalogMemberSettings {
   std::vector<std::string> catalog_parameters;  // NAME=VALUE lines for postgresql.conf.
   std::string catalog_user = "postgres";        // Runs a catalog member that root starts.
   std::string postgresql_bin_directory = "/usr/lib/postgresql/15/bin";
-  std::string patroni_program = "patroni";
+  std::string python_program = "/usr/bin/python3";  // Must find the module `patroni`, by PYTHONPATH if need be.
   std::string etcd_program = "etcd";
   double start_timeout_s = 120;  // For `fta cluster up`.
   FTA_FIELDS(CatalogMemberSettings, catalog_shared_buffers_bytes, catalog_max_wal_bytes, catalog_leader_ttl_s,
-             catalog_parameters, catalog_user, postgresql_bin_directory, patroni_program, etcd_program, start_timeout_s)
+             catalog_parameters, catalog_user, postgresql_bin_directory, python_program, etcd_program, start_timeout_s)
 };
 
 struct HttpSettings {

@@ -118,9 +118,6 @@ Status validate_settings(const Settings& settings) {
       return make_error(ErrorCode::invalid_argument, "{} is {}, but must be at least {}", key, value, minimum);
     }
   }
-  if (settings.ingest_floor_fraction + settings.recall_floor_fraction + settings.repack_floor_fraction > 1) {
-    return make_error(ErrorCode::invalid_argument, "the sum of the three *_floor_fraction keys must be at most 1");
-  }
   if (settings.tls_certificate_file.empty() != settings.tls_key_file.empty()) {
     return make_error(ErrorCode::invalid_argument, "tls_certificate_file and tls_key_file must be set together");
   }

@@ -49,9 +49,9 @@ class Catalog(harness.Cluster):
                 return True
         return False
 
-    def insert_rows(self, count):
+    def insert_rows(self, count, name=None):
         for _ in range(count):
-            wait_until(self.try_insert, description="a commit")
+            wait_until(lambda: self.try_insert(name), description="a commit")
 
     def check_rows(self):
         self.insert_rows(1)
@@ -228,13 +228,20 @@ def test_synchronous_standby_that_lags_in_a_bulk_write_is_promoted(catalog):
     catalog.check_rows()
 
 
-def test_deposed_primary_acknowledges_nothing(catalog):
+@pytest.mark.parametrize("is_key_vacant", [False, True])
+def test_deposed_primary_acknowledges_nothing(catalog, is_key_vacant):
     primary = catalog.wait_for_leader("catalog")
     connection = catalog.connect_to_catalog(primary)
     catalog.pause(primary)
-    catalog.wait_for_leader("catalog", excluded_name=primary)
-    catalog.insert_rows(20)
+    successor = catalog.wait_for_leader("catalog", excluded_name=primary)
+    catalog.insert_rows(20, successor)
+    if is_key_vacant:
+        os.kill(list_pids(catalog, successor, "bin/patroni")[0], signal.SIGSTOP)
+        third = next(name for name in MEMBERS if name not in (primary, successor))
+        os.kill(list_pids(catalog, third, "bin/patroni")[0], signal.SIGSTOP)
+        time.sleep(OBSERVATION_S)
     threading.Timer(0.5, catalog.resume, [primary]).start()
+    threading.Timer(6, catalog.resume, MEMBERS).start()
     with pytest.raises(psycopg2.Error):
         connection.cursor().execute("INSERT INTO public.probe VALUES (-1)")
     catalog.check_recovery()
@@ -261,6 +268,18 @@ def test_restart_recovers_from_sigkill_at_any_stage(catalog):
             time.sleep(generator.choice([0, 0, 7]) * generator.random())
             catalog.start(*names)
             time.sleep(generator.uniform(0, 6))
+    catalog.check_recovery()
+
+
+def test_pauses_lose_no_commit(catalog):
+    generator = random.Random(int(os.environ.get("FTA_SEED", 1)))
+    with catalog.write_continuously():
+        for _ in range(int(os.environ.get("FTA_FAULT_COUNT", 6))):
+            names = {catalog.wait_for_leader("catalog"), *generator.sample(MEMBERS, generator.randint(0, 1))}
+            catalog.pause(*names)
+            time.sleep(generator.uniform(3, 10))
+            catalog.resume(*sorted(names))
+            time.sleep(generator.uniform(0, 4))
     catalog.check_recovery()
 
 

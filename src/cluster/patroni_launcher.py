@@ -1,0 +1,36 @@
+"""Runs Patroni with one rule added: a primary that has lost the leader key never gets it back without a promotion.
+
+Patroni 3.0.2 breaks that rule in two ways, and then rewinds the real primary, with its acknowledged commits. See
+journal/catalog-failover.md. The supervisor embeds this file.
+"""
+
+from typing import Any
+
+from patroni.__main__ import main
+from patroni.dcs import catch_return_false_exception
+from patroni.dcs.etcd3 import Etcd3
+from patroni.ha import Ha
+
+original_is_healthiest_node = Ha.is_healthiest_node
+
+
+def renew_leader_key(etcd: Any) -> bool:
+    """Renews only the lease that the key already has. The original overwrites the key if its cached view is stale."""
+    leader = etcd.cluster and etcd.cluster.leader
+    if not leader or leader.session != etcd._lease:
+        return False
+    etcd._run_and_handle_exceptions(etcd._do_refresh_lease, True, retry=etcd.retry)
+    # An expired lease is replaced by a new one, and the key has expired with it.
+    return bool(leader.session == etcd._lease)
+
+
+def is_healthiest_node(ha: Any) -> bool:
+    """Makes a running primary demote itself. The original lets it take a vacant key without calling pre_promote."""
+    return not ha.state_handler.is_leader() and bool(original_is_healthiest_node(ha))
+
+
+if __name__ == "__main__":
+    assert hasattr(Etcd3, "_update_leader"), "unsupported Patroni version"
+    Etcd3._update_leader = catch_return_false_exception(renew_leader_key)
+    Ha.is_healthiest_node = is_healthiest_node
+    main()
