@@ -125,6 +125,12 @@ def build_placed_datasets(scenario: Scenario) -> None:
         scenario.add_operation(2100 + 100 * index, "recall", "campaign", paths=paths)
 
 
+def build_many_queues(scenario: Scenario) -> None:
+    """Recalls on 10,000 tapes at once: decision_p99_us is the policy's own cost. Use --tick-cycles 0.03."""
+    scenario.cluster.update(drives=400, tapes=20_000, buffer_capacity_bytes=250_000_000)
+    scenario.add_operation(0, "recall", "campaign", paths=scenario.add_preloads(10_000, 5))
+
+
 def build_month(scenario: Scenario) -> None:
     """Real sizes and LTO-9 timings, with a tenth of the lab's drives, buffer and load. Use --tick-cycles 0.03."""
     scenario.cluster.update(LTO9_CLUSTER)

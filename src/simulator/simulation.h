@@ -14,7 +14,7 @@ struct SimulationOptions {
   bool should_skip_reclaim = false;
 };
 
-// Deterministic. Errors: invalid_argument for a bad option or header.
+// Deterministic, except for the count decision_p99_us. Errors: invalid_argument for a bad option or header.
 Result<bench::Report> simulate(const bench::Trace& trace, const SimulationOptions& options);
 
 }  // namespace fta::simulator
