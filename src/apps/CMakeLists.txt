@@ -5,5 +5,5 @@ add_executable(fta fta.cc)
 target_link_libraries(fta fta_cli)
 
 add_executable(fta-bench fta_bench.cc)
-target_link_libraries(fta-bench fta_bench)
+target_link_libraries(fta-bench fta_bench fta_simulator)
 add_dependencies(fta-bench fta ftad)

@@ -1,4 +1,4 @@
-// fta-bench: replays a trace on a new local cluster, or runs the demo.
+// fta-bench: replays a trace on a new local cluster, simulates one, or runs the demo.
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -11,6 +11,7 @@
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/json.h"
+#include "simulator/command.h"
 
 namespace fta::bench {
 namespace {
@@ -68,11 +69,17 @@ int run_program(int argument_count, char** argument_values) {
   app.require_subcommand(1);
   ReplayArguments arguments;
   const CLI::App* replay_command = add_replay_command(app, arguments);
+  Status simulation_outcome;
+  simulator::add_simulate_command(app, simulation_outcome);
   app.add_subcommand("demo", "Run a short mixed day on a temporary cluster");
   try {
     app.parse(argument_count, argument_values);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
+  }
+  if (app.got_subcommand("simulate")) {
+    if (!simulation_outcome) fmt::print(stderr, "fta-bench: {}\n", simulation_outcome.error().message);
+    return simulation_outcome ? EXIT_SUCCESS : EXIT_FAILURE;
   }
   spdlog::set_default_logger(spdlog::stderr_color_mt("fta-bench"));
   spdlog::set_pattern("%T %v");

@@ -49,7 +49,7 @@ class Simulation {
       report.reclaim_delay_max_s = catalog_.report.reclaim_delay_max_s.value_or(0);
     }
     report.counts["decision_p99_us"] = bench::compute_percentile(decision_times_us_, 99);
-bench::summarize_waits(catalog_.waits, report);
+    bench::summarize_waits(catalog_.waits, report);
     bench::evaluate_gates(trace_.has_faults(), state_.settings.reclaim_deadline_s, report);
     return report;
   }
@@ -80,11 +80,11 @@ bench::summarize_waits(catalog_.waits, report);
       view.drives.push_back(drive.info);
     }
     const double started_at_s = get_monotonic_s();
-state_.apply_view(std::move(view));
+    state_.apply_view(std::move(view));
     state_.buffer = catalog_.buffer.get_state();
     const catalog::ApplyDecisions decisions = policy_.decide(state_);
     decision_times_us_.push_back(1e6 * (get_monotonic_s() - started_at_s));
-catalog_.apply_decisions(decisions);
+    catalog_.apply_decisions(decisions);
     for (const MountId mount_id : decisions.stopped_mount_ids) {
       get_drive(mount_id).info.mount->should_stop = true;
       ++catalog_.report.counts["stop_orders"];
@@ -177,7 +177,7 @@ catalog_.apply_decisions(decisions);
   std::multimap<double, std::function<void()>> events_;
   std::deque<const bench::Operation*> refused_puts_;
   std::vector<double> decision_times_us_;  // Wall-clock time.
-int drives_up_count_ = 0;
+  int drives_up_count_ = 0;
   int64_t mount_count_ = 0;
   double active_at_s_ = 0;
   double leader_resumes_at_s_ = 0;
