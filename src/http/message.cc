@@ -62,7 +62,8 @@ std::string replace_character(std::string text, char from, char to) {
 // Returns `text` as valid UTF-8 on one line.
 std::string make_printable(std::string_view text) {
   if (is_printable_text(text)) return std::string(text);
-  return urls::encode(text, urls::grammar::lut_chars([](char byte) { return byte >= ' ' && byte <= '~'; }));
+  return urls::encode(text,
+                      urls::grammar::lut_chars([](char byte) { return byte >= ' ' && byte <= '~' && byte != '%'; }));
 }
 
 ErrorCode get_error_code(int status) {
