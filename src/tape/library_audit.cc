@@ -141,17 +141,9 @@ Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
 }
 
 Result<node::AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep) {
-  int64_t server_count = 0;
-  int64_t server_index = 0;
-  for (const NodeConfig& node : context.config.nodes) {
-    if (node.name == context.node.name) server_index = server_count;
-    if (node.role == Role::tape && node.library == library.name) ++server_count;
-  }
-  FTA_CHECK(server_count > 0);
   LibraryAudit audit(context, library);
-  FTA_TRY(visit_tapes(context.catalog(), library, [&](const TapeInfo& tape) {
-    return tape.tape_id.value % server_count == server_index ? audit.audit_tape(tape, is_deep) : Status{};
-  }));
+  FTA_TRY(
+      visit_tapes(context.catalog(), library, [&](const TapeInfo& tape) { return audit.audit_tape(tape, is_deep); }));
   return std::move(audit.report);
 }
 

@@ -9,7 +9,7 @@ namespace fta::tape {
 // Reports missing and short tapes to the catalog (R8), and halts the cluster if a cartridge is ahead of it (R7).
 Status scan_library(node::NodeContext& context, const LibraryConfig& library);
 
-// Changes nothing. The servers of a library divide its tapes among them.
+// Changes nothing. Covers the whole library, so any one of its servers can be asked.
 Result<node::AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep);
 
 }  // namespace fta::tape

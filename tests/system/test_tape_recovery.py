@@ -271,3 +271,35 @@ def test_catalog_behind_the_cartridge_halts_without_overwriting(cluster):
     wait_until(lambda: not any(node["pid"] for node in cluster.get_nodes("tape", is_current=True)),
                description="the exit of all tape servers")
     assert get_tape_path(cluster, tape).read_bytes() == tape_content
+
+
+def test_deep_audit_covers_every_tape_with_one_server_down(cluster):
+    write_evicted_files(cluster, "/first", file_count=1)
+    first_tape = get_copies(cluster, "/first/0")[0].tape
+    cluster.run_fta("tape", "disable", first_tape)
+    write_evicted_files(cluster, "/second", file_count=1)
+    copies = [get_copies(cluster, path)[0] for path in ("/first/0", "/second/0")]
+    for copy in copies:
+        flip_bit(cluster, copy.tape, copy.position + 1000)
+    cluster.kill(get_server_names(cluster, 0)[0])
+    violations = cluster.run_fta_json("audit", "--deep", check=False)["violations"]
+    assert sorted(violation["subject"] for violation in violations) == sorted(copy.tape for copy in copies)
+
+
+def test_write_mount_survives_a_catalog_failover(cluster):
+    with cluster.arm_fault_point("archive.before_record", "pause", "tape") as before_record:
+        contents = write_files(cluster, "/data", file_count=1)
+        wait_until(lambda: len(before_record.get_reached_nodes()) == 2, description="an unrecorded batch on both tapes")
+        cluster.kill(cluster.wait_for_leader("catalog"))
+    cluster.wait_until_archived(list(contents))
+    check_recall_from_first_library(cluster, contents)
+    assert not any("failed: mount_id" in cluster.read_log(name) for name in cluster.get_node_names("tape"))
+
+
+def test_drive_that_is_down_gives_up_its_cartridge(cluster):
+    contents = write_evicted_files(cluster)
+    tape = get_copies(cluster, "/data/0")[0].tape
+    [holder] = [drive["name"] for drive in cluster.run_fta_json("drive", "ls") if drive["tape"] == tape]
+    cluster.run_fta("drive", "down", holder)
+    set_library_up(cluster, 1, False)
+    assert cluster.recall(list(contents)) == contents
