@@ -38,7 +38,7 @@ std::string find_scheduler_leader(const ClusterConfig& config) {
 std::string describe_member(const MemberState& state) {
   if (!state.message.empty()) return state.message;
   if (state.is_primary) return state.is_protected ? "primary" : "primary, choosing a synchronous standby";
-  return state.is_caught_up ? "standby" : "catching up";
+  return state.is_current ? "standby" : "catching up";
 }
 
 }  // namespace

@@ -22,10 +22,10 @@ struct MemberState {
   EtcdState etcd;
   bool is_primary = false;
   bool is_protected = false;  // It is the primary, and has named the synchronous standby that it needs.
-  bool is_caught_up = false;
-  int failure_count = 0;  // Starts in which a program failed, since it was last caught up.
-  std::string message;    // The last failure, or the reason why it does not lead.
-  FTA_FIELDS(MemberState, etcd, is_primary, is_protected, is_caught_up, failure_count, message)
+  bool is_current = false;    // It is the primary, or has caught up and is on the primary's timeline.
+  int failure_count = 0;      // Starts in which a program failed, since it was last current.
+  std::string message;        // The last failure, or the reason why it does not lead.
+  FTA_FIELDS(MemberState, etcd, is_primary, is_protected, is_current, failure_count, message)
 };
 
 // Thread-safe.

@@ -177,7 +177,7 @@ class Startup {
         return make_error(ErrorCode::internal, "{}: {}. {}", name, state.message, read_log_excerpt(**node));
       }
       has_primary |= state.is_primary;
-      caught_up_count += state.is_caught_up ? 1 : 0;
+      caught_up_count += state.is_current ? 1 : 0;
       messages += fmt::format("; {}: {}", name, state.message);
     }
     if (has_primary && (!needs_redundancy || caught_up_count == members_.nodes().size())) return {};

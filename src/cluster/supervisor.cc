@@ -19,7 +19,7 @@ namespace fta::cluster {
 namespace {
 
 constexpr double kUnsettledIntervalS = 0.1;
-constexpr double kSettledIntervalS = 0.5;
+constexpr double kSettledIntervalS = 1;
 constexpr double kSynchronousStandbyPriorityS = 2;  // Its exclusive time to take a vacant leader key.
 constexpr double kIdleStallTimeoutS = 10;
 constexpr double kClosedStallTimeoutS = 300;  // For a standby that does not accept connections.
@@ -87,7 +87,6 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
   MemberState state;
   update_state([&](const MemberState& current) { state = current; });
   state.etcd = etcd_.get_state();
-  state.is_caught_up = election_.is_caught_up();
   return exchange.respond_json(state);
 }
 
@@ -176,13 +175,11 @@ Status Supervisor::monitor(const std::stop_token& stop) {
     if (sync_entry) {
       FTA_TRY(react(*leader, *sync_entry));
     } else {
-      update_state([](MemberState& state) { state.is_primary = false; });
+      update_state([](MemberState& state) { state.is_primary = state.is_protected = state.is_current = false; });
       set_message("etcd has no quorum");
     }
-    update_state([&](const MemberState& state) {
-      is_settled = election_.is_caught_up() && leader && leader->revision != 0 &&
-                   (leader->value != node_.name || state.is_protected);
-    });
+    update_state(
+        [&](const MemberState& state) { is_settled = state.is_current && (!state.is_primary || state.is_protected); });
   } while (sleep_for(is_settled ? kSettledIntervalS : kUnsettledIntervalS, stop));
   return make_error(ErrorCode::cancelled, "stopping");
 }
@@ -196,7 +193,8 @@ Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
   update_state([&](MemberState& state) {
     state.is_primary = leader.value == node_.name && own && own->is_primary;
     state.is_protected = state.is_primary && (has_sync_standby || members_.nodes().size() == 1);
-    if (election_.is_caught_up()) state.failure_count = 0;
+    if (!own || leader.revision == 0 || leader.value == node_.name) state.is_current = state.is_primary;
+    if (state.is_current) state.failure_count = 0;
   });
 
   if (const NodeConfig* primary = members_.find_node(leader.value)) {
@@ -216,7 +214,6 @@ Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
 Status Supervisor::follow_primary(const NodeConfig& primary, const Result<WalState>& own) {
   const bool has_progressed = own && std::exchange(replayed_lsn_, own->lsn) != own->lsn;
   if (has_progressed || postgresql_.is_empty() || directory_.contains(Postgresql::kChangeMarker)) stall_s_ = 0;
-  if (has_progressed && election_.is_caught_up()) return {};
   const auto upstream = query_wal_state(members_, primary);
   if (!upstream || !upstream->is_primary) return {};
 
@@ -227,10 +224,12 @@ Status Supervisor::follow_primary(const NodeConfig& primary, const Result<WalSta
     election_.set_caught_up(true);
   }
   if (election_.is_caught_up()) catch_up_target_.reset();
+  const bool is_current = is_on_timeline && election_.is_caught_up();
+  update_state([&](MemberState& state) { state.is_current = is_current; });
 
   // Sums intervals instead of reading the clock, so that a pause does not count.
   if (is_on_timeline && own->lsn >= upstream->lsn) stall_s_ = 0;
-  if (!own || own->is_replay_idle) stall_s_ += election_.is_caught_up() ? kSettledIntervalS : kUnsettledIntervalS;
+  if (!own || own->is_replay_idle) stall_s_ += is_current ? kSettledIntervalS : kUnsettledIntervalS;
   if (!own && stall_s_ < kClosedStallTimeoutS) return {};
   if (stall_s_ < kIdleStallTimeoutS) return {};
   return discard_data_if_replaceable({ErrorCode::unavailable, "the standby cannot follow " + primary.name});

@@ -53,17 +53,22 @@ class Catalog(harness.Cluster):
         for _ in range(count):
             wait_until(lambda: self.try_insert(name), description="a commit")
 
+    def read_ids(self, name=None):
+        return {row[0] for row in self.query_catalog("SELECT id FROM public.probe", name=name)}
+
     def check_rows(self):
         self.insert_rows(1)
         expected_ids = set(self.acknowledged_ids)
-        assert expected_ids - {row[0] for row in self.query_catalog("SELECT id FROM public.probe")} == set()
+        assert expected_ids - self.read_ids() == set()
 
     def check_recovery(self):
-        self.wait_until_redundant()
+        def has_all_rows(name):
+            with contextlib.suppress(psycopg2.OperationalError):
+                return self.acknowledged_ids <= self.read_ids(name)
         self.check_rows()
         for name in MEMBERS:
-            wait_until(lambda: self.acknowledged_ids <= {
-                row[0] for row in self.query_catalog("SELECT id FROM public.probe", name=name)})
+            wait_until(lambda: has_all_rows(name), 120, f"all rows on {name}")
+        self.wait_until_redundant()
 
     def check_no_primary(self):
         deadline_s = time.monotonic() + OBSERVATION_S
