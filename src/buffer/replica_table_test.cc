@@ -1,0 +1,102 @@
+#include "buffer/replica_table.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+namespace fta::buffer {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+ReplicaKey make_key(int64_t id) { return {ReplicaId{id}, FileId{id + 1000}}; }
+
+class ReplicaTableTest : public testing::Test {
+ protected:
+  std::vector<int64_t> claim_evictions(int64_t extra_bytes) {
+    std::vector<int64_t> ids;
+    for (const ReplicaKey& key : table.claim_evictions(extra_bytes, 100)) ids.push_back(key.replica_id.value);
+    return ids;
+  }
+
+  std::vector<ReplicaInfo> claim_removed() {
+    std::stop_source stop;
+    stop.request_stop();
+    return table.claim_removed(100, stop.get_token());
+  }
+
+  ReplicaTable table{SpaceLedger(1000, {600, 70, 30})};
+};
+
+TEST_F(ReplicaTableTest, EvictsRequestedThenSpareThenLeastRecentlyUsed) {
+  table.insert(make_key(1), 100, ReplicaState::cached);
+  table.insert(make_key(2), 100, ReplicaState::cached);
+  table.insert(make_key(3), 100, ReplicaState::spare);
+  table.insert(make_key(4), 100, ReplicaState::eviction_requested);
+  table.insert(make_key(5), 100, ReplicaState::ingest);
+  table.insert(make_key(6), 100, ReplicaState::recall);
+  ASSERT_TRUE(table.acquire_reference(ReplicaId{1}, 0));
+  table.release_reference(ReplicaId{1});
+  EXPECT_THAT(claim_evictions(0), ElementsAre(4));
+  EXPECT_THAT(claim_evictions(1000), ElementsAre(3, 2, 1));
+}
+
+TEST_F(ReplicaTableTest, AReferenceBlocksEvictionAndUnlink) {
+  table.insert(make_key(1), 100, ReplicaState::cached);
+  ASSERT_TRUE(table.acquire_reference(ReplicaId{1}, 0));
+  EXPECT_THAT(claim_evictions(1000), IsEmpty());
+  EXPECT_EQ(table.get_report().recall_bytes, 100);
+  table.set_state(ReplicaId{1}, ReplicaState::removed);
+  table.set_state(ReplicaId{1}, ReplicaState::cached);
+  EXPECT_EQ(table.acquire_reference(ReplicaId{1}, 0).error().code, ErrorCode::not_on_disk);
+  EXPECT_THAT(claim_removed(), IsEmpty());
+  table.release_reference(ReplicaId{1});
+  EXPECT_EQ(claim_removed().size(), 1);
+}
+
+TEST_F(ReplicaTableTest, AReaderWaitsForTheOutcomeOfAnEviction) {
+  table.insert(make_key(1), 100, ReplicaState::cached);
+  ASSERT_THAT(claim_evictions(1), ElementsAre(1));
+  EXPECT_EQ(table.acquire_reference(ReplicaId{1}, 0).error().code, ErrorCode::timeout);
+  auto reader = std::async(std::launch::async, [&] { return table.acquire_reference(ReplicaId{1}, 60); });
+  table.set_state(ReplicaId{1}, ReplicaState::recall);
+  table.cancel_claim(ReplicaId{1});
+  EXPECT_TRUE(reader.get());
+}
+
+TEST_F(ReplicaTableTest, EvictableBytesAreReservableAndWritableOnceUnlinked) {
+  table.insert(make_key(1), 900, ReplicaState::cached);
+  ASSERT_TRUE(table.reserve(make_key(2), SpaceClass::ingest, 500));
+  EXPECT_EQ(table.allocate(ReplicaId{2}, 500, 0).error().code, ErrorCode::timeout);
+  ASSERT_THAT(claim_evictions(0), ElementsAre(1));
+  table.set_state(ReplicaId{1}, ReplicaState::removed);
+  table.cancel_claim(ReplicaId{1});
+  ASSERT_EQ(claim_removed().size(), 1);
+  EXPECT_EQ(table.get_report().used_bytes, 900);
+  table.erase(ReplicaId{1});
+  EXPECT_TRUE(table.allocate(ReplicaId{2}, 500, 0));
+  EXPECT_EQ(table.get_report().used_bytes, 500);
+}
+
+TEST_F(ReplicaTableTest, AnUploadIsStaleOnlyWhenCompleteAndIdle) {
+  ASSERT_TRUE(table.reserve(make_key(1), SpaceClass::ingest, 10));
+  ASSERT_TRUE(table.allocate(ReplicaId{1}, 10, 0));
+  table.mark_complete(ReplicaId{1});
+  EXPECT_THAT(table.list_stale_uploads(0, 10), IsEmpty());
+  table.release_reference(ReplicaId{1});
+  EXPECT_THAT(table.list_stale_uploads(3600, 10), IsEmpty());
+  EXPECT_EQ(table.list_stale_uploads(0, 10).size(), 1);
+}
+
+TEST_F(ReplicaTableTest, ALaterNoticeCancelsACopyRequest) {
+  table.insert(make_key(1), 10, ReplicaState::ingest);
+  table.insert(make_key(2), 10, ReplicaState::ingest);
+  table.set_state(ReplicaId{1}, ReplicaState::ingest, true);
+  table.set_state(ReplicaId{2}, ReplicaState::ingest, true);
+  table.set_state(ReplicaId{1}, ReplicaState::cached, false);
+  EXPECT_EQ(table.take_copy_request({}), ReplicaId{2});
+}
+
+}  // namespace
+}  // namespace fta::buffer
