@@ -1,0 +1,271 @@
+"""Buffer nodes with lost, old, corrupt and failing disks, and the races around unlinking a replica."""
+
+import concurrent.futures
+import os
+import shutil
+
+import pytest
+
+from harness import wait_until
+
+FILE_BYTES = 700_000  # Three blocks.
+
+
+def list_replica_files(cluster, name):
+    return sorted(cluster.get_data_directory(name).glob("replicas/*/*"))
+
+
+def list_all_replica_files(cluster):
+    return [path for name in cluster.get_node_names("buffer") for path in list_replica_files(cluster, name)]
+
+
+def count_live_replicas(cluster):
+    """Returns the replica count of each file that has one."""
+    rows = cluster.query_catalog("SELECT count(*) FROM fta.replicas JOIN fta.nodes USING (node_id) "
+                                 "WHERE is_alive AND is_ready GROUP BY file_id")
+    return [row[0] for row in rows]
+
+
+def wait_for_two_replicas(cluster, file_count):
+    wait_until(lambda: [count >= 2 for count in count_live_replicas(cluster)] == [True] * file_count,
+               description=f"two live replicas of {file_count} files")
+
+
+def write_files(cluster, directory, file_count, size=FILE_BYTES, **options):
+    contents = {f"{directory}/{index}": os.urandom(size) for index in range(file_count)}
+    for path, content in contents.items():
+        cluster.write_file(path, content, **options)
+    return contents
+
+
+def check_contents(cluster, contents, **options):
+    assert [path for path, content in contents.items() if cluster.read_file(path, **options) != content] == []
+
+
+def wait_for_clean_audit(cluster):
+    wait_until(lambda: cluster.run_fta_json("audit", "--deep", check=False)["violations"] == [],
+               description="an audit without violations")
+
+
+def flip_bit(path, offset):
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+
+
+def restart_with_disk(cluster, name, backup_directory=None):
+    data_directory = cluster.get_data_directory(name)
+    cluster.kill(name)
+    shutil.rmtree(data_directory)
+    if backup_directory:
+        shutil.copytree(backup_directory, data_directory)
+    cluster.start(name)
+    cluster.wait_until_healthy(name)
+
+
+@pytest.fixture
+def undrained_cluster(cluster):
+    """Its files exist only in the buffer."""
+    cluster.run_fta("drive", "down", "--all")
+    return cluster
+
+
+@pytest.fixture
+def executor():
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        yield pool
+
+
+def test_node_with_an_empty_disk_loses_nothing(undrained_cluster):
+    cluster = undrained_cluster
+    contents = write_files(cluster, "/empty", 20)
+    for name in cluster.get_node_names("buffer"):
+        restart_with_disk(cluster, name)
+        wait_for_two_replicas(cluster, len(contents))
+    check_contents(cluster, contents)
+    cluster.check_audit()
+
+
+def test_node_with_an_old_disk_drops_deleted_files_and_misses_no_new_one(undrained_cluster, tmp_path):
+    cluster = undrained_cluster
+    kept = write_files(cluster, "/kept", 5, endpoint=0)
+    deleted = write_files(cluster, "/deleted", 5, endpoint=0)
+    cluster.pause("buffer-0")
+    shutil.copytree(cluster.get_data_directory("buffer-0"), tmp_path / "backup")
+    cluster.resume("buffer-0")
+    for path in deleted:
+        assert cluster.delete(path).status_code == 204
+    wait_until(lambda: len(list_replica_files(cluster, "buffer-0")) == len(kept))
+    kept |= write_files(cluster, "/new", 5, endpoint=0)
+
+    restart_with_disk(cluster, "buffer-0", tmp_path / "backup")
+    assert [cluster.get(path, endpoint=0).status_code for path in deleted] == [404] * len(deleted)
+    check_contents(cluster, kept, endpoint=0)
+    wait_for_two_replicas(cluster, len(kept))
+    wait_until(lambda: len(list_all_replica_files(cluster)) == sum(count_live_replicas(cluster)))
+    cluster.check_audit()
+
+
+@pytest.mark.parametrize("offset", [0, 400_000, FILE_BYTES + 50], ids=["first_block", "second_block", "footer"])
+def test_flipped_bit_is_never_served_and_the_replica_is_replaced(undrained_cluster, offset):
+    cluster = undrained_cluster
+    contents = write_files(cluster, "/corrupt", 1, endpoint=0)
+    [replica] = list_replica_files(cluster, "buffer-0")
+    flip_bit(replica, offset)
+    check_contents(cluster, contents, endpoint=0)
+    wait_until((cluster.get_data_directory("buffer-0") / "quarantine" / replica.name).exists)
+    wait_for_two_replicas(cluster, 1)
+    cluster.check_audit()
+
+
+@pytest.mark.settings(scrub_pause_s=0.2)
+def test_scrubber_replaces_corrupt_and_missing_replicas(undrained_cluster):
+    cluster = undrained_cluster
+    contents = write_files(cluster, "/scrubbed", 2, endpoint=0)
+    corrupt, missing = list_replica_files(cluster, "buffer-0")
+    missing.unlink()
+    flip_bit(corrupt, 300_000)
+    wait_until(lambda: not corrupt.exists() and len(list_all_replica_files(cluster)) == 4)
+    wait_for_two_replicas(cluster, 2)
+    check_contents(cluster, contents)
+    cluster.check_audit()
+
+
+def test_audit_reports_corrupt_missing_and_orphan_replicas(undrained_cluster):
+    cluster = undrained_cluster
+    write_files(cluster, "/audited", 2, endpoint=0)
+    corrupt, missing = list_replica_files(cluster, "buffer-0")
+    flip_bit(corrupt, 5)
+    file_id, replica_id = map(int, missing.name.split("-"))
+    orphan = missing.rename(missing.with_name(f"{file_id}-{replica_id + 500}"))
+    violations = cluster.run_fta_json("audit", "--deep", check=False)["violations"]
+    assert sorted(entry["kind"] for entry in violations) == ["corrupt_replica", "missing_replica", "orphan_replica"]
+    orphan.unlink()
+    wait_for_clean_audit(cluster)
+    wait_for_two_replicas(cluster, 2)
+
+
+def test_read_errors_on_every_replica_lose_nothing(undrained_cluster):
+    cluster = undrained_cluster
+    contents = write_files(cluster, "/unreadable", 1)
+    with cluster.arm_fault_point("disk.read_error", "error", "buffer"):
+        assert cluster.get("/unreadable/0").json()["retryable"]
+        wait_until(lambda: "retrying a repair" in cluster.read_log("buffer-0"))
+    check_contents(cluster, contents)
+    wait_for_two_replicas(cluster, 1)
+
+
+def test_unreadable_replica_is_replaced_from_the_other(undrained_cluster):
+    cluster = undrained_cluster
+    contents = write_files(cluster, "/unreadable", 1, endpoint=0)
+    [replica] = list_replica_files(cluster, "buffer-0")
+    with cluster.arm_fault_point("disk.read_error", "error", node_names=["buffer-0"]):
+        check_contents(cluster, contents, endpoint=0)
+        wait_until(lambda: not replica.exists())
+    wait_for_two_replicas(cluster, 1)
+
+
+@pytest.mark.parametrize("fault_point", ["disk.write_error", "disk.sync_error", "disk.full"])
+def test_writes_avoid_a_failing_disk(undrained_cluster, fault_point):
+    cluster = undrained_cluster
+    with cluster.arm_fault_point(fault_point, "error", node_names=["buffer-0"]):
+        response = cluster.put("/failed", os.urandom(FILE_BYTES), endpoint=0)
+        assert response.status_code == (507 if fault_point == "disk.full" else 504)
+        assert response.json()["retryable"]
+        assert cluster.get("/failed").status_code == 404
+        contents = write_files(cluster, "/elsewhere", 5, endpoint=0)
+        assert list_replica_files(cluster, "buffer-0") == []
+    wait_until(lambda: "accepts writes again" in cluster.read_log("buffer-0"))
+    check_contents(cluster, contents)
+    wait_until(lambda: len(list_all_replica_files(cluster)) == 2 * len(contents))
+    cluster.check_audit()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_replicas_of_a_failed_node_are_copied_and_writes_continue(undrained_cluster, fault):
+    cluster = undrained_cluster
+    contents = write_files(cluster, "/before", 20, endpoint=1)
+    getattr(cluster, fault)("buffer-1")
+    contents |= write_files(cluster, "/after", 20, endpoint=0)
+    wait_until(lambda: cluster.query_catalog("SELECT NOT is_alive FROM fta.nodes WHERE name = 'buffer-1'")[0][0])
+    wait_for_two_replicas(cluster, len(contents))
+    cluster.kill("buffer-0")
+    check_contents(cluster, contents, endpoint=2)
+
+
+@pytest.mark.settings(buffer_nodes=2)
+def test_upload_fails_retryably_when_its_peer_dies(cluster):
+    with cluster.arm_fault_point("write.before_replica_sync", "crash", node_names=["buffer-1"]):
+        response = cluster.put("/interrupted", os.urandom(FILE_BYTES), endpoint=0)
+    assert response.status_code == 504 and response.json()["retryable"]
+    cluster.up()
+    assert cluster.get("/interrupted").status_code == 404
+    wait_until(lambda: list_all_replica_files(cluster) == [])
+
+
+def test_late_unlink_does_not_destroy_a_new_recall(cluster):
+    contents = write_files(cluster, "/recalled", 6)
+    paths = list(contents)
+    cluster.wait_until_archived(paths)
+    evicted_replicas = list_all_replica_files(cluster)
+    with cluster.arm_fault_point("evict.before_unlink", "pause", "buffer") as fault_point:
+        cluster.evict(paths)
+        fault_point.wait_until_reached()
+        cluster.wait_until_staged(cluster.stage(paths))
+    wait_until(lambda: not any(replica.exists() for replica in evicted_replicas))
+    check_contents(cluster, contents)
+    cluster.check_audit()
+
+
+def test_pin_wins_against_an_eviction_that_has_not_committed(cluster, executor):
+    contents = write_files(cluster, "/pinned", 1)
+    paths = list(contents)
+    cluster.wait_until_archived(paths)
+    cluster.run_fta("drive", "down", "--all")
+    with cluster.arm_fault_point("evict.before_commit", "pause", "buffer") as fault_point:
+        cluster.release("none", paths)
+        wait_until(lambda: len(fault_point.get_reached_nodes()) == 2)
+        cluster.wait_until_staged(cluster.stage(paths))
+        read = executor.submit(check_contents, cluster, contents)
+    read.result()
+    check_contents(cluster, contents)
+    cluster.check_audit()
+
+
+@pytest.mark.settings(upload_commit_timeout_s=0.5)
+def test_commit_fails_after_the_cleanup_of_its_upload(undrained_cluster, executor):
+    cluster = undrained_cluster
+    contents = write_files(cluster, "/committed", 1)
+    with cluster.arm_fault_point("write.before_commit", "pause", "buffer") as fault_point:
+        upload = executor.submit(cluster.put, "/late", os.urandom(FILE_BYTES))
+        fault_point.wait_until_reached()
+        wait_until(lambda: len(list_all_replica_files(cluster)) == 2)
+    assert upload.result().status_code == 504
+    assert cluster.get("/late").status_code == 404
+    check_contents(cluster, contents)
+    cluster.check_audit()
+
+
+@pytest.mark.settings(upload_commit_timeout_s=0.5)
+def test_cleanup_keeps_an_upload_that_commits_first(undrained_cluster, executor):
+    cluster = undrained_cluster
+    content = os.urandom(FILE_BYTES)
+    with cluster.arm_fault_point("write.before_cleanup", "pause", "buffer") as cleanup:
+        with cluster.arm_fault_point("write.before_commit", "pause", "buffer"):
+            upload = executor.submit(cluster.put, "/late", content)
+            wait_until(lambda: len(cleanup.get_reached_nodes()) == 2)
+        assert upload.result().status_code == 201
+        finished = cluster.arm_fault_point("write.after_cleanup", "error", "buffer")
+    wait_until(lambda: len(finished.get_reached_nodes()) == 2)
+    check_contents(cluster, {"/late": content})
+    assert count_live_replicas(cluster) == [2]
+    cluster.check_audit()
+
+
+@pytest.mark.settings(buffer_capacity_bytes="10MB")
+def test_archived_files_are_free_space(cluster):
+    for batch_index in range(10):
+        contents = write_files(cluster, f"/batch-{batch_index}", 2, size=4_400_000)
+        cluster.wait_until_archived(list(contents))
+    assert cluster.recall(list(contents)) == contents
+    assert cluster.put("/oversized", bytes(10_000_001)).status_code == 413
+    cluster.check_audit()
