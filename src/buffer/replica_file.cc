@@ -118,15 +118,18 @@ Status ReplicaFileWriter::write_block(const std::filesystem::path& path_if_new) 
   return {};
 }
 
-// Overlaps the disk with the network, and bounds the dirty data that the final sync waits for.
+// Overlaps the disk with the network, and bounds the dirty data that the final sync waits for. Dropping the written
+// pages lets the kernel reuse them at once: see journal/replica-store.md.
 Status ReplicaFileWriter::start_writeback() {
-  const int descriptor = file_.descriptor();
-  const int64_t awaited_offset = stored_length_ - 4 * kWritebackBytes;
-  if (::sync_file_range(descriptor, stored_length_ - kWritebackBytes, kWritebackBytes, SYNC_FILE_RANGE_WRITE) != 0 ||
-      (awaited_offset >= 0 &&
-       ::sync_file_range(descriptor, awaited_offset, kWritebackBytes, SYNC_FILE_RANGE_WAIT_BEFORE) != 0)) {
+  const auto sync_range = [&](int64_t offset, unsigned flags) -> Status {
+    if (::sync_file_range(file_.descriptor(), offset, kWritebackBytes, flags) == 0) return {};
     return make_system_error("write back", file_.path());
-  }
+  };
+  FTA_TRY(sync_range(stored_length_ - kWritebackBytes, SYNC_FILE_RANGE_WRITE));
+  const int64_t awaited_offset = stored_length_ - 4 * kWritebackBytes;
+  if (awaited_offset < 0) return {};
+  FTA_TRY(sync_range(awaited_offset, SYNC_FILE_RANGE_WAIT_BEFORE));
+  ::posix_fadvise(file_.descriptor(), awaited_offset, kWritebackBytes, POSIX_FADV_DONTNEED);
   return {};
 }
 

@@ -16,10 +16,10 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxQuarantinedFileCount = 10'000;
 
-// Consecutive ids share a directory, so that concurrent uploads share its fsync.
+// Ids of similar age share 16 directories: enough for parallel creates, and few enough to share fsyncs.
 int get_shard_index(ReplicaId replica_id) {
   const auto value = static_cast<uint64_t>(replica_id.value);
-  return static_cast<int>(((value >> 10) + (value >> IdGenerator::kCounterBits)) % ReplicaStore::kShardCount);
+  return static_cast<int>(((value >> 12) + (value >> IdGenerator::kCounterBits)) % 16 * 16 + value % 16);
 }
 
 std::string format_name(ReplicaKey key) { return fmt::format("{}-{}", key.file_id, key.replica_id); }

@@ -64,14 +64,14 @@ struct HttpSettings {
 
 struct BufferSettings {
   int64_t buffer_capacity_bytes = 4'000'000'000;  // Per node.
-  double ingest_floor_fraction = 0.60;
-  double recall_floor_fraction = 0.07;
-  double repack_floor_fraction = 0.03;
-  double notice_poll_interval_s = 0.1;
-  double upload_commit_timeout_s = 120;  // A synced upload that has not committed by then is aborted.
-  double peer_timeout_s = 1.25;          // A buffer node that answers no probe for this long is avoided.
-  int64_t scrub_rate_bytes_per_s = 20'000'000;
-  double scrub_pause_s = 600;  // Before each pass over a node's replicas.
+  double ingest_floor_fraction = 0.60;            // Of the capacity, for unarchived files only.
+  double recall_floor_fraction = 0.07;            // Of the capacity, for pinned files only.
+  double repack_floor_fraction = 0.03;            // Of the capacity, for repack only.
+  double notice_poll_interval_s = 0.1;            // Between polls of an idle node for replica states.
+  double upload_commit_timeout_s = 120;           // A synced upload that has not committed by then is aborted.
+  double peer_timeout_s = 1.25;                   // A buffer node that answers no probe for this long is avoided.
+  int64_t scrub_rate_bytes_per_s = 20'000'000;    // Per node.
+  double scrub_pause_s = 600;                     // Before each pass over a node's replicas.
   FTA_FIELDS(BufferSettings, buffer_capacity_bytes, ingest_floor_fraction, recall_floor_fraction, repack_floor_fraction,
              notice_poll_interval_s, upload_commit_timeout_s, peer_timeout_s, scrub_rate_bytes_per_s, scrub_pause_s)
 };

@@ -136,7 +136,7 @@ def test_audit_reports_corrupt_missing_and_orphan_replicas(undrained_cluster):
     corrupt, missing = list_replica_files(cluster, "buffer-0")
     flip_bit(corrupt, 5)
     file_id, replica_id = map(int, missing.name.split("-"))
-    orphan = missing.rename(missing.with_name(f"{file_id}-{replica_id + 500}"))
+    orphan = missing.rename(missing.with_name(f"{file_id}-{replica_id + 2**20}"))
     violations = cluster.run_fta_json("audit", "--deep", check=False)["violations"]
     assert sorted(entry["kind"] for entry in violations) == ["corrupt_replica", "missing_replica", "orphan_replica"]
     orphan.unlink()
