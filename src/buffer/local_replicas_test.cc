@@ -80,15 +80,21 @@ class LocalReplicasTest : public testing::Test {
                       }};
 };
 
-RC_GTEST_FIXTURE_PROP(LocalReplicasTest, ReadsBackAnyRange, ()) {
-  const int64_t size = std::max<int64_t>(1, *rc::gen::inRange(0, 4) * kBlockPayloadBytes + *rc::gen::inRange(-2, 17));
-  const std::string content = make_content(size);
-  RC_ASSERT(store_replica(1, content)->adler32 == compute_adler32(content));
-  RC_ASSERT(get_payload_size(fs::file_size(local.store.get_path({ReplicaId{1}, kFileId}))) == size);
-  const int64_t offset = *rc::gen::resize(100, rc::gen::inRange<int64_t>(0, size));
-  const int64_t length = *rc::gen::resize(100, rc::gen::inRange<int64_t>(0, size - offset + 1));
-  const auto reader = local.open_reader({ReplicaId{1}, make_record(content), offset, length});
-  RC_ASSERT(*read_content(**reader) == content.substr(offset, length));
+TEST_F(LocalReplicasTest, ReadsBackAnyRange) {
+  int64_t id = 0;
+  for (const int64_t size : {int64_t{1}, int64_t{16}, kBlockPayloadBytes - 1, kBlockPayloadBytes,
+                             kBlockPayloadBytes + 1, 3 * kBlockPayloadBytes}) {
+    const std::string content = make_content(size);
+    ASSERT_EQ(store_replica(++id, content)->adler32, compute_adler32(content));
+    EXPECT_EQ(get_payload_size(fs::file_size(local.store.get_path({ReplicaId{id}, kFileId}))), size);
+    EXPECT_EQ(*read_replica(id, content), content);
+    EXPECT_TRUE(rc::check([&] {
+      const int64_t offset = *rc::gen::resize(100, rc::gen::inRange<int64_t>(0, size));
+      const int64_t length = *rc::gen::resize(100, rc::gen::inRange<int64_t>(0, size - offset + 1));
+      const auto reader = local.open_reader({ReplicaId{id}, make_record(content), offset, length});
+      RC_ASSERT(*read_content(**reader) == content.substr(offset, length));
+    }));
+  }
 }
 
 TEST_F(LocalReplicasTest, DetectsAFlippedBitAtEveryOffset) {
