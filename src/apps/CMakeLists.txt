@@ -7,3 +7,6 @@ target_link_libraries(fta fta_cli)
 add_executable(fta-bench fta_bench.cc)
 target_link_libraries(fta-bench fta_bench fta_simulator)
 add_dependencies(fta-bench fta ftad)
+
+add_executable(http-loopback EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/http_loopback.cc)
+target_link_libraries(http-loopback fta_http)

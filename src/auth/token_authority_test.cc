@@ -1,0 +1,223 @@
+#include "auth/token_authority.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <openssl/pem.h>
+
+#include "auth/crypto.h"
+#include "common/clock.h"
+#include "common/file.h"
+#include "common/random.h"
+#include "http/server.h"
+
+namespace fta::auth {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kIssuer = "https://issuer.invalid";
+
+std::string encode_base64url(std::string_view bytes) {
+  std::vector<unsigned char> input(bytes.begin(), bytes.end());
+  std::vector<unsigned char> output(2 * bytes.size() + 5);
+  std::string text(output.begin(),
+                   output.begin() + EVP_EncodeBlock(output.data(), input.data(), static_cast<int>(input.size())));
+  std::ranges::replace(text, '+', '-');
+  std::ranges::replace(text, '/', '_');
+  std::erase(text, '=');
+  return text;
+}
+
+JsonWebKey export_json_web_key(const std::string& private_key, const std::string& key_id) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_mem_buf(private_key.c_str(), -1), BIO_free);
+  const std::shared_ptr<EVP_PKEY> key(PEM_read_bio_PrivateKey(input.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  const auto export_number = [&](const char* name, int size) {
+    BIGNUM* number = nullptr;
+    std::string bytes(size, '\0');
+    FTA_CHECK(EVP_PKEY_get_bn_param(key.get(), name, &number) == 1);
+    BN_bn2binpad(number, reinterpret_cast<unsigned char*>(bytes.data()), size);
+    BN_free(number);
+    return encode_base64url(bytes);
+  };
+  if (EVP_PKEY_is_a(key.get(), "RSA") == 1) {
+    return {.kid = key_id, .kty = "RSA", .n = export_number("n", 256), .e = export_number("e", 3)};
+  }
+  return {.kid = key_id, .kty = "EC", .crv = "P-256", .x = export_number("qx", 32), .y = export_number("qy", 32)};
+}
+
+class TokenTest : public testing::Test {
+ protected:
+  TokenTest() {
+    EXPECT_TRUE(create_signing_key(config.secrets_directory));
+    publish_keys({export_json_web_key(issuer_key, "first")});
+    load_authority({});
+  }
+  ~TokenTest() override { std::filesystem::remove_all(config.secrets_directory); }
+
+  std::string get_path(const char* name) const { return config.secrets_directory + "/" + name; }
+
+  void publish_keys(const std::vector<JsonWebKey>& keys) const {
+    EXPECT_TRUE(replace_file(get_path("jwks.json"), json::serialize(json::object{{"keys", to_json(keys)}})));
+  }
+
+  void load_authority(const json::object& overrides) {
+    json::object issuer = {{"issuer", kIssuer},
+                           {"audiences", json::array{"archive"}},
+                           {"jwks", get_path("jwks.json")},
+                           {"base_directory", "/vo"}};
+    for (const auto& member : overrides) issuer[member.key()] = member.value();
+    config.settings.token_issuers_file = get_path("issuers.json");
+    EXPECT_TRUE(replace_file(get_path("issuers.json"), "[" + json::serialize(issuer) + "]"));
+    authority = TokenAuthority::load(config).value();
+  }
+
+  static json::object create_claims(const json::object& overrides = {}) {
+    json::object claims = {{"iss", kIssuer},
+                           {"sub", "user"},
+                           {"aud", "archive"},
+                           {"exp", get_unix_time_s() + 600},
+                           {"scope", "storage.read:/a fta.admin fta.internal"}};
+    for (const auto& member : overrides) claims[member.key()] = member.value();
+    return claims;
+  }
+
+  std::string create_outside_token(const json::object& overrides = {}) const {
+    return sign_jwt(create_claims(overrides), issuer_key, "first").value();
+  }
+
+  std::string get_rejection(const std::string& token) const {
+    const auto principal = authority->verify_token(token);
+    if (principal) return "accepted";
+    EXPECT_EQ(principal.error().code, ErrorCode::unauthenticated);
+    return principal.error().message;
+  }
+
+  void run_openssl(const std::string& arguments) const {
+    FTA_CHECK(std::system(
+                  fmt::format("cd '{}' && openssl {} 2>/dev/null", config.secrets_directory, arguments).c_str()) == 0);
+  }
+
+  ClusterConfig config{.cluster_id = generate_random_id(),
+                       .secrets_directory = testing::TempDir() + generate_random_id()};
+  const std::string issuer_key = generate_private_key();
+  std::unique_ptr<TokenAuthority> authority;
+};
+
+TEST_F(TokenTest, AnotherNodeVerifiesOwnTokens) {
+  const std::string token = authority->create_token({"node:a", "fta.internal", std::nullopt}).value();
+  ASSERT_TRUE(create_signing_key(config.secrets_directory));
+  const auto principal = TokenAuthority::load(config).value()->authenticate("bearer " + token).value();
+  EXPECT_EQ(principal->subject, "node:a");
+  EXPECT_TRUE(principal->allows(Permission::internal));
+  EXPECT_FALSE(authority->authenticate("Basic " + token));
+  EXPECT_FALSE(authority->authenticate(""));
+}
+
+// About one signature in 128 has an R or S with a leading zero byte.
+TEST_F(TokenTest, EverySignatureVerifies) {
+  for (int index = 0; index < 600; ++index)
+    ASSERT_EQ(get_rejection(authority->create_token({"a"}).value()), "accepted");
+}
+
+TEST_F(TokenTest, DoesNotCreateInvalidTokens) {
+  for (const char* subject : {"", "a\nb", "\xff", "https://issuer.invalid#user"}) {
+    EXPECT_FALSE(authority->create_token({subject})) << subject;
+  }
+  EXPECT_FALSE(authority->create_token({"user", "storage.read"}));
+}
+
+TEST_F(TokenTest, ACachedTokenExpires) {
+  const std::string token = authority->create_token({"user", "", 1}).value();
+  EXPECT_EQ(get_rejection(token), "accepted");
+  sleep_for(2.05);
+  EXPECT_THAT(get_rejection(token), HasSubstr("expired"));
+}
+
+TEST_F(TokenTest, ConfinesOutsideIssuers) {
+  const auto principal = authority->verify_token(create_outside_token({{"aud", json::array{"x", "archive"}}})).value();
+  EXPECT_EQ(principal->subject, "https://issuer.invalid#user");
+  EXPECT_TRUE(principal->allows(Permission::read, "/vo/a/file"));
+  EXPECT_FALSE(principal->allows(Permission::read, "/a/file"));
+  EXPECT_FALSE(principal->allows(Permission::admin));
+  load_authority({{"allow_admin", true}});
+  const auto administrator = authority->verify_token(create_outside_token()).value();
+  EXPECT_TRUE(administrator->allows(Permission::admin));
+  EXPECT_FALSE(administrator->allows(Permission::internal));
+}
+
+TEST_F(TokenTest, RejectsInvalidClaims) {
+  const std::tuple<const char*, json::value, const char*> cases[] = {
+      {"aud", "other", "audience"},
+      {"aud", nullptr, "audience"},
+      {"exp", 1, "expired"},
+      {"exp", nullptr, "no exp"},
+      {"exp", "never", "exp: expected"},
+      {"nbf", get_unix_time_s() + 300, "not valid yet"},
+      {"iss", "other", "unknown issuer"},
+      {"iss", json::string("https://" + config.cluster_id + ".fta.invalid"), "wrong signature"},
+      {"sub", "a\nb", "subject"},
+      {"scope", "storage.read", "valid path"},
+  };
+  for (const auto& [name, value, cause] : cases) {
+    json::object overrides;
+    overrides[name] = value;
+    EXPECT_THAT(get_rejection(create_outside_token(overrides)), HasSubstr(cause));
+  }
+}
+
+TEST_F(TokenTest, RejectsMalformedAndWronglySignedTokens) {
+  const std::string token = create_outside_token();
+  const std::string signed_part = token.substr(0, token.rfind('.') + 1);
+  const std::string unsigned_token =
+      encode_base64url(R"({"alg":"none","kid":"first"})") + signed_part.substr(token.find('.'));
+  for (const std::string& invalid_token : std::vector<std::string>{
+           "", "..", "a.b.c", token + ".", token + "AAAA", signed_part, signed_part + "AAAA", unsigned_token,
+           signed_part + std::string(86, 'A'), std::string(20'000, 'a'),
+           sign_jwt(create_claims(), generate_private_key(), "first").value(),
+           sign_jwt(create_claims(), derive_public_key(issuer_key)->pem, "first", "HS256").value()}) {
+    EXPECT_NE(get_rejection(invalid_token), "accepted") << invalid_token;
+  }
+}
+
+TEST_F(TokenTest, FollowsKeyRotation) {
+  load_authority({{"key_refresh_s", 0}});
+  run_openssl("genrsa -out rsa.pem 2048");
+  const std::string rsa_key = read_file(get_path("rsa.pem")).value();
+  const std::string old_token = create_outside_token();
+  const std::string new_token = sign_jwt(create_claims(), rsa_key, "second", "RS256").value();
+  EXPECT_EQ(get_rejection(old_token), "accepted");
+  EXPECT_THAT(get_rejection(new_token), HasSubstr("no key"));
+  publish_keys({export_json_web_key(rsa_key, "second"), {.kid = "unsupported", .kty = "oct"}});
+  EXPECT_THAT(get_rejection(old_token), HasSubstr("no key"));
+  EXPECT_EQ(get_rejection(new_token), "accepted");
+  ASSERT_TRUE(remove_file(get_path("jwks.json")));
+  EXPECT_EQ(get_rejection(new_token), "accepted");
+}
+
+TEST_F(TokenTest, DownloadsKeysOnlyFromATrustedServer) {
+  run_openssl(
+      "req -x509 -newkey rsa -nodes -subj /CN=a -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.pem");
+  const http::Response keys{.body = read_file(get_path("jwks.json")).value()};
+  const auto server =
+      http::Server::start({.tls_certificate_file = get_path("tls.pem"), .tls_key_file = get_path("tls.key")},
+                          [&](http::Exchange& exchange) { return exchange.respond(keys); })
+          .value();
+  const std::string url = fmt::format("https://127.0.0.1:{}/keys", server->get_port());
+  load_authority({{"jwks", url}});
+  EXPECT_FALSE(authority->verify_token(create_outside_token()));
+  load_authority({{"jwks", url}, {"ca_file", get_path("tls.pem")}});
+  EXPECT_EQ(get_rejection(create_outside_token()), "accepted");
+}
+
+TEST_F(TokenTest, UrlSignatureIsBoundToMethodFileAndExpiry) {
+  const std::string signature = authority->sign_url("GET", FileId{7}, 60);
+  EXPECT_TRUE(TokenAuthority::load(config).value()->verify_url(signature, "GET", FileId{7}));
+  EXPECT_FALSE(authority->verify_url(signature, "PUT", FileId{7}));
+  EXPECT_FALSE(authority->verify_url(signature, "GET", FileId{8}));
+  EXPECT_FALSE(authority->verify_url("9" + signature, "GET", FileId{7}));
+  EXPECT_FALSE(authority->verify_url("", "GET", FileId{7}));
+  EXPECT_FALSE(authority->verify_url(authority->sign_url("GET", FileId{7}, -2), "GET", FileId{7}));
+}
+
+}  // namespace
+}  // namespace fta::auth
