@@ -33,7 +33,8 @@ machine **with a load average of about 100 from other work**, so they are noisy 
 | 64 MiB GET, 8 connections | 4.7-10.6 GB/s | 1.5-2.2 GB/s |
 
 One `iperf3` stream between those runs reached 1.6-2.0 GB/s, so a plain connection is near the kernel's limit, and 1,000
-threads keep at least 79% of the request rate of 16. TLS is four to six times slower per stream. It has not been profiled;
+threads keep 79-99% of the request rate of 16 (62-91% with TLS).
+TLS is four to six times slower per stream. It has not been profiled;
 OpenSSL makes one system call per 16 KiB record, and larger socket writes or kernel TLS are the next things to try.
 
 ## Wrong guesses
