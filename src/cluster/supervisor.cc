@@ -202,7 +202,7 @@ Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
     set_message("");
     return primary->name == node_.name ? Status() : follow_primary(*primary, own);
   }
-  FTA_TRY(initialize_if_all_empty());
+  if (FTA_TRY(initialize_if_all_empty())) return make_error(ErrorCode::unavailable, "the database is new");
   if (members_.nodes().size() == 1) return {};
   if (has_sync_standby && get_monotonic_s() < leader_seen_at_s_ + kSynchronousStandbyPriorityS) return {};
   const Status nomination = election_.nominate_self(sync_entry);

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
 import pytest
@@ -245,10 +246,12 @@ def test_deposed_primary_acknowledges_nothing(catalog, is_key_vacant):
         third = next(name for name in MEMBERS if name not in (primary, successor))
         os.kill(list_pids(catalog, third, "bin/patroni")[0], signal.SIGSTOP)
         time.sleep(OBSERVATION_S)
-    threading.Timer(0.5, catalog.resume, [primary]).start()
-    threading.Timer(6, catalog.resume, MEMBERS).start()
-    with pytest.raises(psycopg2.Error):
-        connection.cursor().execute("INSERT INTO public.probe VALUES (-1)")
+    with ThreadPoolExecutor() as executor:
+        insert = executor.submit(connection.cursor().execute, "INSERT INTO public.probe VALUES (-1)")
+        catalog.resume(primary)
+        time.sleep(OBSERVATION_S)
+        catalog.resume(*MEMBERS)
+        assert isinstance(insert.exception(), psycopg2.Error)
     catalog.check_recovery()
     assert catalog.query_catalog("SELECT id FROM public.probe WHERE id < 0", name=primary) == []
 
@@ -326,6 +329,6 @@ def test_catalog_from_an_older_backup_halts_the_nodes_and_destroys_nothing(clust
         result = subprocess.run([harness.BIN_DIRECTORY / "ftad", "--config", cluster.directory / "ftad.json",
                                  "--node", name], capture_output=True, text=True, timeout=60)
         assert result.returncode == 3, result.stdout + result.stderr
-    assert cluster.query_catalog("SELECT halt_reason FROM fta.cluster")[0][0]
+    assert cluster.query_catalog("SELECT halt_reason FROM public.cluster")[0][0]
     assert cluster.run_fta("cluster", "up", check=False).returncode != 0
     assert list_stored_files(cluster) == stored_files

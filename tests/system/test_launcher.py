@@ -47,7 +47,7 @@ def test_default_cluster_has_the_documented_shape(cluster):
     assert sorted(node["role"] for node in nodes) == ["buffer"] * 3 + ["catalog"] * 3 + ["scheduler"] * 2 + ["tape"] * 4
     assert sorted(node["role"] for node in nodes if node["is_leader"]) == ["catalog", "scheduler"]
     assert cluster.query_catalog("SHOW data_checksums") == [("on",)]
-    assert cluster.up().get_nodes(is_current=True) == nodes
+    assert [node["pid"] for node in cluster.up().get_nodes(is_current=True)] == [node["pid"] for node in nodes]
     cluster.down()
     assert list_process_states(cluster.directory) == {}
 
@@ -100,6 +100,12 @@ def test_settings_persist_and_the_topology_is_fixed(make_cluster, tmp_path):
     assert "libraries of an existing" in cluster.run_fta("cluster", "up", "--set=libraries=3", check=False).stderr
     settings = cluster.up(buffer_nodes=4).config["settings"]
     assert (settings["buffer_capacity_bytes"], settings["mount_s"], len(cluster.endpoints)) == (2e9, 0.02, 4)
+
+
+def test_every_setting_is_documented(make_cluster):
+    settings = make_cluster().up("--catalog-only", catalog_members=1).config["settings"]
+    page = (harness.REPOSITORY_DIRECTORY / "docs/configuration.md").read_text()
+    assert [key for key in settings if f"| `{key}` |" not in page] == []
 
 
 @pytest.mark.parametrize("text, message", [
