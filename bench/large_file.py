@@ -2,7 +2,7 @@
 """Check that memory does not depend on file size.
 
 Uploads one file with curl to a new default cluster, waits for both tape copies, evicts it, recalls it, compares it,
-and checks the peak resident size of every ftad process. Needs five times the file size of free disk space.
+and checks the peak resident size of every ftad process. Needs four times the file size of free disk space.
 """
 
 import argparse
@@ -23,7 +23,8 @@ ARCHIVE_PATH = "/bench/large-file"
 BLOCK_BYTES = 8 << 20
 MAX_RESIDENT_BYTES = 512 << 20
 STEP_TIMEOUT_S = 1800
-DISK_COPY_COUNT = 5  # The source, two replicas and two tape copies.
+DISK_COPY_COUNT = 4  # Two replicas and two tape copies. The source is deleted after the upload.
+CLUSTER_DISK_BYTES = 2_000_000_000
 
 
 class Cluster:
@@ -122,9 +123,9 @@ def main() -> None:
     parser.add_argument("--temporary-directory", type=Path, default=Path(tempfile.gettempdir()))
     arguments = parser.parse_args()
     size = arguments.size_bytes
-    free_bytes = shutil.disk_usage(arguments.temporary_directory).free
-    if size <= 0 or free_bytes < DISK_COPY_COUNT * size:
-        parser.error(f"--size-bytes must be from 1 to {free_bytes // DISK_COPY_COUNT}, given the free disk space")
+    max_size = (shutil.disk_usage(arguments.temporary_directory).free - CLUSTER_DISK_BYTES) // DISK_COPY_COUNT
+    if not 0 < size <= max_size:
+        parser.error(f"--size-bytes must be from 1 to {max_size}, given the free disk space")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("interrupted"))
     with tempfile.TemporaryDirectory(prefix="fta-large-file-", dir=arguments.temporary_directory) as directory:
         cluster = Cluster(arguments.bin_directory, Path(directory))

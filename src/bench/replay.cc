@@ -90,7 +90,6 @@ Result<Report> run_phases(const Testbed& testbed, const Trace& trace, const Repl
   const Result<catalog::ClusterStatus> after = sample_settled_status(testbed, monitor);
   if (!after) record_failure(testbed, "reading the status", after.error());
   const std::optional<double> reclaim_delay_max_s = after ? verify_cluster(testbed, options, monitor) : std::nullopt;
-  if (testbed.stop.stop_requested()) return make_error(ErrorCode::cancelled, "interrupted");
 
   Report report = testbed.recorder.get_report();
   report.refused_put_count = report.counts["refused_puts"];
@@ -137,6 +136,7 @@ Result<Report> replay_trace(const Trace& trace, const ReplayOptions& options, co
   }
   spdlog::info("Stopping the cluster");
   FTA_TRY(cluster::stop_cluster(options.directory));
+  if (stop.stop_requested()) return make_error(ErrorCode::cancelled, "interrupted");
   return report;
 }
 

@@ -27,6 +27,8 @@ def list_paths(lines):
 
 @pytest.fixture
 def replay(make_cluster, tmp_path):
+    processes = []
+
     class Replay:
         cluster = make_cluster()
         report_path = tmp_path / "report.json"
@@ -36,7 +38,8 @@ def replay(make_cluster, tmp_path):
             trace_path.write_text("\n".join(map(json.dumps, [{"version": 1, "cluster": CLUSTER}, *lines])))
             command = [harness.BIN_DIRECTORY / "fta-bench", "replay", trace_path, "--dir", self.cluster.directory,
                        "--report", self.report_path, *arguments]
-            return subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+            processes.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+            return processes[-1]
 
         def run(self, lines, *arguments, expected_status=0):
             process = self.start(lines, *arguments)
@@ -48,7 +51,10 @@ def replay(make_cluster, tmp_path):
         def check_stopped(self):
             assert not any(node["pid"] for node in self.cluster.get_nodes(is_current=True))
 
-    return Replay()
+    yield Replay()
+    for process in processes:
+        process.terminate()
+        process.wait()
 
 
 def test_every_operation(replay):
