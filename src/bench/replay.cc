@@ -21,8 +21,7 @@ double compute_stall_timeout_s(const Trace& trace, const Settings& settings) {
   int64_t max_size = 0;
   for (const Preload& preload : trace.preloads) max_size = std::max(max_size, preload.size);
   for (const Operation& operation : trace.operations) max_size = std::max(max_size, operation.size);
-  const auto transfer_s =
-      static_cast<double>(max_size / std::min(settings.drive_rate_bytes_per_s, kMinNetworkBytesPerS));
+  const int64_t transfer_s = max_size / std::min(settings.drive_rate_bytes_per_s, kMinNetworkBytesPerS);
   return 90 + 3 * (settings.mount_s + settings.unmount_s + 2 * settings.full_locate_s + settings.flush_s + transfer_s);
 }
 
