@@ -85,7 +85,8 @@ Result<std::vector<catalog::StageTarget>> read_stage_targets(const Call& call) {
     return make_error(code, "files[0]: {}", first.error);
   }
   std::ranges::sort(targets, {}, &catalog::StageTarget::path);
-  targets.erase(std::ranges::unique(targets, {}, &catalog::StageTarget::path).begin(), targets.end());
+  const auto has_same_path = [](const auto& left, const auto& right) { return left.path == right.path; };
+  targets.erase(std::unique(targets.begin(), targets.end(), has_same_path), targets.end());
   return targets;
 }
 

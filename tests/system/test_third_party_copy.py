@@ -1,0 +1,168 @@
+"""HTTP third-party copy between a running cluster and servers on loopback."""
+
+import contextlib
+import http.server
+import os
+import pathlib
+import shutil
+import socket
+import subprocess
+import tempfile
+import threading
+import types
+
+import pytest
+import requests
+
+from harness import DEFAULT_SETTINGS, check_problem, run_client
+
+CONTENT = os.urandom(3 << 20)
+
+
+@pytest.fixture(scope="module")
+def xrootd_url():
+    user = "xrootd" if os.getuid() == 0 else None
+    with tempfile.TemporaryDirectory(prefix="fta-xrootd-") as name, socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        shutil.chown(name, user or os.getuid())
+        pathlib.Path(name, "xrootd.cfg").write_text(
+            f"all.export /\noss.localroot {name}\nall.adminpath {name}\nall.pidpath {name}\n"
+            f"xrd.protocol http:{port} libXrdHttp.so\nxrootd.chksum adler32\n")
+        # XRootD cannot bind one address, but it accepts a listening socket as systemd passes it.
+        script = f"LISTEN_PID=$$ LISTEN_FDS=1 exec xrootd -I v4 -p {port} -c xrootd.cfg 3<&0 </dev/null"
+        with subprocess.Popen(["sh", "-c", script], stdin=listener, cwd=name, user=user) as process:
+            yield f"http://127.0.0.1:{port}"
+            process.kill()
+
+
+@contextlib.contextmanager
+def serve_responses():
+    """Yields a server that answers each path with its `responses` entry (status, headers, body), and records
+    `requests`."""
+    peer = types.SimpleNamespace(responses={}, requests=[])
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def handle_expect_100(self):
+            return True
+
+        def respond(self):
+            peer.requests.append((self.command, self.path, self.headers))
+            status, headers, body = peer.responses[self.path]
+            self.send_response(status)
+            for field in {"Content-Length": len(body), "Connection": "close", **headers}.items():
+                self.send_header(*field)
+            self.end_headers()
+            self.wfile.write(body if self.command == "GET" else b"")
+
+        do_GET = do_HEAD = do_PUT = respond
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        peer.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield peer
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture(scope="module")
+def peer():
+    with serve_responses() as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def site(make_module_cluster, xrootd_url, peer):
+    hosts = ",".join(url.removeprefix("http://") for url in (xrootd_url, peer.url))
+    return make_module_cluster().up(**DEFAULT_SETTINGS, third_party_copy_hosts=hosts)
+
+
+def copy(cluster, path, token=None, **headers):
+    """Returns the last line of an accepted COPY."""
+    response = cluster.request("COPY", path, token=token, headers=headers)
+    assert response.status_code == 202 and response.text.startswith("Perf Marker\nTimestamp: "), response.text
+    return response.text.splitlines()[-1]
+
+
+@pytest.mark.parametrize("content", [CONTENT, b""], ids=["large", "empty"])
+def test_push_to_xrootd_and_pull_back(site, xrootd_url, directory, content):
+    url = xrootd_url + directory
+    site.write_file(f"{directory}/source", content)
+    assert copy(site, f"{directory}/source", Destination=url, RequireChecksumVerification="true").startswith("success")
+    assert requests.get(url).content == content
+    response = site.request("COPY", f"{directory}/copy", headers={"Source": url, "RequireChecksumVerification": "true"})
+    assert response.text.endswith(f"Transferred: {len(content)}\nTotal Stripe Count: 1\nEnd\nsuccess: Created\n")
+    assert site.read_file(f"{directory}/copy") == content
+
+
+def test_gfal_copy_pushes_and_pulls(site, xrootd_url, directory):
+    site.write_file(f"{directory}/source", CONTENT)
+    base, remote_url = site.endpoints[0] + directory, xrootd_url + directory
+    for mode, source, destination in [("push", f"{base}/source", remote_url), ("pull", remote_url, f"{base}/copy")]:
+        result = run_client(site, "gfal-copy", "-v", "--copy-mode", mode, "--checksum", "ADLER32", source, destination)
+        assert f"3rd {mode}" in result.stdout and "streamed" not in result.stdout
+    assert site.read_file(f"{directory}/copy") == CONTENT
+
+
+def test_pull_follows_a_redirect_and_forwards_only_transfer_headers(site, peer, directory):
+    peer.responses = {"/first": (307, {"Location": "second"}, b""), "/second": (200, {}, CONTENT)}
+    for headers, expected in [({}, None), ({"TransferHeaderAuthorization": "Bearer remote"}, "Bearer remote")]:
+        peer.requests.clear()
+        assert copy(site, f"{directory}/file", Source=peer.url + "/first", **headers).startswith("success")
+        assert {fields["Authorization"] for _, _, fields in peer.requests} == {expected}
+    assert site.read_file(f"{directory}/file") == CONTENT
+
+
+@pytest.mark.parametrize("response, headers, cause", [
+    ((404, {}, b""), {}, "404"),
+    ((206, {}, b"partial"), {}, "206"),
+    ((200, {"Digest": "adler32=00000001"}, b"corrupt"), {}, "adler32=00000001"),
+    ((200, {"Content-Length": 100}, b"short"), {}, "95 bytes short"),
+    ((200, {}, b"unverified"), {"RequireChecksumVerification": "true"}, "Adler-32"),
+    ((302, {"Location": "/file"}, b""), {}, "redirected more than 5"),
+])
+def test_failed_pull_stores_nothing(site, peer, directory, response, headers, cause):
+    peer.responses = {"/file": response}
+    line = copy(site, f"{directory}/file", Source=peer.url + "/file", **headers)
+    assert line.startswith("failure") and cause in line
+    check_problem(site.get(f"{directory}/file"), 404)
+
+
+def test_push_reports_a_refusal_and_a_wrong_remote_checksum(site, peer, directory):
+    site.write_file(f"{directory}/file", b"content")
+    peer.responses = {"/full": (507, {}, b""), "/corrupt": (200, {"Digest": "adler32=00000001"}, b"")}
+    for path, cause in [("/full", "507"), ("/corrupt", "adler32=00000001")]:
+        line = copy(site, f"{directory}/file", Destination=peer.url + path)
+        assert line.startswith("failure") and cause in line
+
+
+@pytest.mark.parametrize("header", ["Source", "Destination"])
+def test_unlisted_host_is_never_contacted(site, peer, directory, header):
+    site.write_file(f"{directory}/file", b"content")
+    with serve_responses() as unlisted:
+        check_problem(site.request("COPY", f"{directory}/file", headers={header: unlisted.url + "/file"}), 403, "hosts")
+        peer.responses = {"/file": (307, {"Location": unlisted.url + "/file"}, b"")}
+        assert "third_party_copy_hosts" in copy(site, f"{directory}/file", **{header: peer.url + "/file"})
+    assert unlisted.requests == [] and site.read_file(f"{directory}/file") == b"content"
+
+
+def test_copy_checks_scopes_and_headers(site, peer, directory):
+    path, url = f"{directory}/file", peer.url + "/file"
+    peer.responses = {"/file": (200, {}, b"new")}
+    site.write_file(path, b"old")
+    creator = site.create_token("creator", "storage.create:/")
+    for headers, token, status in [
+            ({"Source": url}, creator, 403), ({"Destination": url}, creator, 403),
+            ({"Source": url, "Overwrite": "F"}, None, 412), ({}, None, 400), ({"Source": "not a URL"}, None, 400),
+            ({"Source": url, "Credential": "gridsite"}, None, 400),
+            ({"Source": url, "TransferHeaderRange": "bytes=0-0"}, None, 400)]:
+        check_problem(site.request("COPY", path, headers=headers, token=token), status)
+    assert site.read_file(path) == b"old"
+
+
+def test_copy_is_disabled_by_default(cluster, peer):
+    peer.requests.clear()
+    check_problem(cluster.request("COPY", "/file", headers={"Source": peer.url + "/file"}), 501, "disabled")
+    assert peer.requests == []
