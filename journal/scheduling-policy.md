@@ -1,0 +1,83 @@
+# The scheduling policy
+
+## Problem
+
+At load 5 of `lab_day.py`, writing alone needs 250 of the 400 drives, and the recalls need more than the rest. The policy
+has to keep three waits within their gates, also serve 4 drives, and never let one user or a repack starve the others.
+
+All figures are from `fta-bench simulate`, in seconds, for seeds 1/2/3. They are not measurements of the real cluster.
+
+## Design
+
+Fixed reservations per class and strict priorities were rejected on paper: the first idles drives or needs tuning per
+site, and the second starves the lowest class. Instead every mount, running or not, is a demand with one number: wait /
+target, capped by share / k for a claimant's k-th drive. The same number decides assignment and preemption.
+
+## Where the drive time goes
+
+Load 5, seed 1, 155,300 drive-seconds up to the last file:
+
+| Write | Read | Idle (start and drain) | Unload | Rewind | Locate | Load | Flush | Waiting for jobs |
+|---|---|---|---|---|---|---|---|---|
+| 88,241 | 16,323 | 10,455 | 10,180 | 10,104 | 9,971 | 7,188 | 2,785 | 112 |
+
+The largest loss is the 1,885 loads for reads, with their locates, rewinds and unloads: over a fifth of all time. Writes
+load 475 tapes where 250 would do. Load 5.5 misses the gates (interactive p99 53/69/60) under every constant tried:
+`ingest_wait_cycles` 1, `interactive_wait_cycles` 1.8 (best: 48/56/53), `write_horizon_cycles` 1.2, `bulk_share` 0.2,
+`write_interrupt_priority` 0.4 and 0.9. More load needs fewer mounts, not another order.
+
+## Each idea's own gain
+
+Each row changes one thing. Rows marked * were measured when the idea was added, the others on the final policy.
+
+| Idea | Trace and figure | Without | With |
+|---|---|---|---|
+| A recall interrupts the write mount of its tape * | load 5, campaign p99 | 205/195/205 | 77/81/75 |
+| Favour loaded tapes | load 5, mounts | 2618/2529/2768 | 2394/2245/2439 |
+| Keep a tenth of the drives empty | load 4, interactive p50 | 19/19/19 | 11/12/11 |
+| Preemption | load 5, interactive p99 | 38/44/39 | 37/39/39 |
+| Preemption | `saturating_campaign`, interactive p99 | 80/73/86 | 37/37/36 |
+| A quantum of 0.5 cycles instead of 2 * | `saturating_campaign`, archive p99 | 53/46/53 | 26/24/26 |
+| Small requests pass their tape's other jobs * | load 2 with deadline 600, interactive p99 | 52/57/42 | 35/31/34 |
+| Stop appending to a tape with dead bytes * | the same, reclaim delay | 577/557/539 | 526/468/540 |
+| The newest of equally small requests owns a job * | `greedy_user`, interactive p99 | 252/287/230 | 34/31/37 |
+| Start further write mounts only from priority 0.3 | load 1, seed 1, write mounts started | 424 | 144 |
+| Library costs | load 5, campaign p99 | 85/92/86 | 87/84/80 |
+| Moving waiting recalls to an idle library | load 5, campaign p99 | 88/100/82 | 87/84/80 |
+
+The last two are within the noise, because the libraries of these traces are alike. With a tape server killed, the two
+together shorten the drain from 21/18/31 to 14/16/20. The threshold for further write mounts costs 3 to 4 s of archive
+wait at load 1.
+
+## Wrong guesses
+
+- **Repack early, to be safe.** The first plan counted on 30% of the drives and started at 45% of the time left. It
+  rewrote files onto long tapes that the next delete dirtied again, and missed the deadline (810/804/827 at load 2). Its
+  buffer budget, a whole cycle of transfer per read within a quarter of the buffer, also left half of the drives idle.
+  Starting at 70%, on the drives that users leave, with a quarter cycle within 35%, gave 539/504/574. These changed
+  together; the start threshold alone matters little (0.55: 523/467/574; 0.85: 507/509/532).
+- **Repack that is on schedule deserves a priority near 1.** It then set the level that analysts had to age past, and
+  interactive p99 was 61/62/64. With 0.4 times the square of that ratio it was 52/57/42, before small requests could
+  pass. The factor is now 0.3.
+- **One quantum for all libraries.** Half a cycle is right for 20 drives. With 2 drives per library it nearly doubles the
+  campaign's time (3045/2924/2430 against 1654/1531/1563) for an interactive p99 of 62/66/65 against 77/77/76.
+- **The policy decides placement.** It does not: 40 datasets of 100 files need 292 read mounts under `adaptive` and 276
+  under `cta`. Each write mount takes the oldest job whenever its own dataset has none queued, so a dataset reaches
+  nearly every tape that is being written. Only the claim function can change that.
+
+## Against the baselines
+
+`cta` got a higher priority for small requests, and thresholds low enough for the archive gate. At load 4.5,
+thresholds of 0.25, 0.5 and 0.8 cycles give archive p99 17, 21 and 26 (medians) and the same recall waits.
+On `lab_day.py` it then equals `adaptive` in archive and interactive p99 at load 5, with a tenth fewer mounts. It misses
+the campaign gate at loads 4 to 5, because recalls of new files wait for write mounts that never end. `fifo` sustains 4.5.
+The large differences are under a saturating campaign or a greedy user; docs/scheduling.md has the table.
+
+`adaptive` is worse in `drain_outage`: it keeps serving analysts while ingest lacks drives (p99 211/178/194 against
+`cta`'s 372/384/382), and the buffer then refuses 38/216/256 of 6,000 puts against 0/1/0.
+
+## Not tried yet
+
+- Reading the rest of a popular dataset while its tape is loaded. Requests follow a Zipf law, and a further file costs
+  1.5 s against about 20 s for a mount.
+- Claims that avoid a dataset which other mounts are writing, until its jobs are old.

@@ -1,0 +1,78 @@
+"""Leader election, leases, fairness and reclaim on a real cluster."""
+
+import os
+import time
+
+import pytest
+
+from harness import wait_until
+
+
+def get_term(cluster):
+    return cluster.query_catalog("SELECT term FROM leader")[0][0]
+
+
+def list_expired_nodes(cluster):
+    return [name for name, in cluster.query_catalog("SELECT name FROM nodes WHERE NOT is_alive")]
+
+
+def check_archiving(cluster, path):
+    cluster.write_file(path, b"data")
+    cluster.wait_until_archived([path])
+
+
+@pytest.mark.parametrize("stop, restart", [("kill", "start"), ("pause", "resume")])
+def test_standby_takes_over_and_old_leader_becomes_standby(cluster, stop, restart):
+    old_leader = cluster.wait_for_leader("scheduler")
+    getattr(cluster, stop)(old_leader)
+    new_leader = cluster.wait_for_leader("scheduler", excluded_name=old_leader)
+    wait_until(lambda: old_leader in list_expired_nodes(cluster))
+    term = get_term(cluster)
+    getattr(cluster, restart)(old_leader)
+    wait_until(lambda: not list_expired_nodes(cluster))
+    check_archiving(cluster, "/first")
+    assert get_term(cluster) == term
+
+    cluster.kill(new_leader)
+    check_archiving(cluster, "/second")
+    assert get_term(cluster) == term + 1
+
+
+def test_catalog_failover_expires_no_lease(cluster):
+    term = get_term(cluster)
+    cluster.kill(cluster.wait_for_leader("catalog"))
+    check_archiving(cluster, "/file")
+    time.sleep(4)  # Longer than lease_timeout_s.
+    assert get_term(cluster) == term
+    assert not any("expiring node" in cluster.read_log(name) for name in cluster.get_node_names("scheduler"))
+
+
+@pytest.mark.settings(drives=2, tape_servers=2, drive_rate_bytes_per_s="200kB/s", catalog_members=1)
+def test_small_request_passes_a_campaign_on_its_tape(cluster):
+    paths = [f"/dataset/{index:02}" for index in range(60)]
+    for path in paths:
+        cluster.write_file(path, os.urandom(50_000))
+    cluster.evict(paths)
+    cluster.stage(paths[:-1], token=cluster.create_token("campaign", "storage.stage:/"))
+    cluster.wait_for_locality(paths[:1], ["DISK_AND_TAPE"])
+    cluster.wait_until_staged(cluster.stage(paths[-1:]))
+    assert cluster.get_locality(paths[-2]) == "TAPE"
+
+
+@pytest.mark.settings(reclaim_deadline_s=20, catalog_members=1)
+def test_deadline_reclaims_a_tape_that_is_mostly_live(cluster):
+    contents = {f"/dataset/{index}": os.urandom(10_000) for index in range(20)}
+    for path, content in contents.items():
+        cluster.write_file(path, content)
+    cluster.evict(list(contents))
+    deleted_content = contents.pop("/dataset/7")
+    assert cluster.delete("/dataset/7").status_code == 204
+
+    def get_dead_bytes():
+        return cluster.run_fta_json("status")["tape"]["dead_bytes"]
+    wait_until(lambda: get_dead_bytes() > 0)
+    wait_until(lambda: get_dead_bytes() == 0)
+    assert not any(deleted_content in path.read_bytes()
+                   for directory in cluster.library_directories for path in directory.rglob("*") if path.is_file())
+    cluster.evict(list(contents))
+    assert cluster.recall(list(contents)) == contents
