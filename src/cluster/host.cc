@@ -89,12 +89,10 @@ Result<NodeStatus*> Host::find_node(const std::string& name) {
 ProcessTag Host::get_tag(const NodeStatus& node) const { return make_process_tag((directory_ / node.name).native()); }
 
 void Host::scan_processes() {
-  const auto processes = list_tagged_processes();
   for (NodeStatus& node : status_.nodes) {
-    const auto [first, last] = processes.equal_range(get_tag(node));
-    const auto found = std::find_if(first, last, [&](const auto& entry) { return entry.second.pid == node.pid; });
-    node.is_paused = found != last && found->second.is_stopped;
-    if (found != last) continue;
+    const auto process = inspect_process(node.pid, {get_tag(node)});
+    node.is_paused = process && process->is_stopped;
+    if (process) continue;
     node.pid = 0;
     node.is_leader = false;
     node.detail.clear();

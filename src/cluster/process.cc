@@ -11,6 +11,8 @@
 #include <charconv>
 #include <csignal>
 #include <fstream>
+#include <functional>
+#include <map>
 #include <set>
 
 #include "common/clock.h"
@@ -48,16 +50,18 @@ Number parse_number(std::string_view text) {
 // Sends `signal` to the processes that `is_pending` selects, until two consecutive scans find none.
 Status signal_until_done(const std::vector<ProcessTag>& tags, int signal,
                          const std::function<bool(const ProcessInfo&)>& is_pending) {
-  const std::set<ProcessTag> selected_tags(tags.begin(), tags.end());
+  if (tags.empty()) return {};
   const double deadline_s = get_monotonic_s() + kSignalTimeoutS;
   for (int empty_scan_count = 0; empty_scan_count++ < 2;) {
-    for (const auto& [tag, process] : list_tagged_processes()) {
-      if (!selected_tags.contains(tag) || !is_pending(process)) continue;
-      if (::kill(process.pid, signal) != 0 && errno != ESRCH) {
-        return make_system_error("kill", std::to_string(process.pid));
+    for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+      const auto pid = parse_number<pid_t>(entry.path().filename().native());
+      const auto process = pid == 0 || pid == ::getpid() ? std::nullopt : inspect_process(pid, tags);
+      if (!process || !is_pending(*process)) continue;
+      if (::kill(pid, signal) != 0 && errno != ESRCH) {
+        return make_system_error("kill", std::to_string(pid));
       }
       if (get_monotonic_s() > deadline_s) {
-        return make_error(ErrorCode::timeout, "process {} does not react to signal {}", process.pid, signal);
+        return make_error(ErrorCode::timeout, "process {} does not react to signal {}", pid, signal);
       }
       empty_scan_count = 0;
     }
@@ -116,19 +120,15 @@ ProcessTag get_own_tag() {
   return tag;
 }
 
-std::multimap<ProcessTag, ProcessInfo> list_tagged_processes() {
-  std::multimap<ProcessTag, ProcessInfo> processes;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    const auto pid = parse_number<pid_t>(entry.path().filename().native());
-    if (pid == 0 || pid == ::getpid()) continue;
-    const auto tag = parse_number<ProcessTag>(read_labelled_value(entry.path() / "limits", "Max file locks"));
-    if (tag >> 62 != 1) continue;
-    const std::string state = read_labelled_value(entry.path() / "status", "State:");
-    // A zombie still holds its files and ports until its last thread has exited.
-    if (state.empty() || (state == "Z" && read_labelled_value(entry.path() / "status", "Threads:") == "1")) continue;
-    processes.emplace(tag, ProcessInfo{pid, state == "T" || state == "t"});
-  }
-  return processes;
+std::optional<ProcessInfo> inspect_process(pid_t pid, const std::vector<ProcessTag>& tags) {
+  const std::filesystem::path directory = fmt::format("/proc/{}", pid);
+  const auto tag = parse_number<ProcessTag>(read_labelled_value(directory / "limits", "Max file locks"));
+  if (std::find(tags.begin(), tags.end(), tag) == tags.end()) return std::nullopt;
+  const std::string state = read_labelled_value(directory / "status", "State:");
+  // A zombie still holds its files and ports until its last thread has exited.
+  if (state.empty() || (state == "Z" && read_labelled_value(directory / "status", "Threads:") == "1"))
+    return std::nullopt;
+  return ProcessInfo{pid, state == "T" || state == "t"};
 }
 
 Status kill_processes(const std::vector<ProcessTag>& tags) {

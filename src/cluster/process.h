@@ -4,7 +4,6 @@
 #include <sys/types.h>
 
 #include <filesystem>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,10 +26,10 @@ struct ProcessInfo {
   bool is_stopped = false;
 };
 
-// Returns the live processes other than the caller.
-std::multimap<ProcessTag, ProcessInfo> list_tagged_processes();
+// Returns nothing unless `pid` is alive and has one of `tags`.
+std::optional<ProcessInfo> inspect_process(pid_t pid, const std::vector<ProcessTag>& tags);
 
-// Each returns once every process with one of `tags` has been reached, including those forked meanwhile.
+// Each returns once every other process with one of `tags` has been reached, including those forked meanwhile.
 Status kill_processes(const std::vector<ProcessTag>& tags);
 Status pause_processes(const std::vector<ProcessTag>& tags);
 Status resume_processes(const std::vector<ProcessTag>& tags);

@@ -156,10 +156,10 @@ class Startup {
   // Repeats `check` for as long as its error is retryable.
   Status wait_for(double timeout_s, const std::function<Status()>& check) {
     const double deadline_s = get_monotonic_s() + timeout_s;
-    for (int attempt = 1;; ++attempt) {
+    while (true) {
       Status status = check();
       if (status || !status.error().is_retryable()) return status;
-      if (attempt % 10 == 0) FTA_TRY(check_processes());
+      FTA_TRY(check_processes());
       if (get_monotonic_s() > deadline_s) {
         return make_error(ErrorCode::timeout, "not ready after {} s: {}", timeout_s, status.error().message);
       }
