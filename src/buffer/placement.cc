@@ -46,9 +46,11 @@ std::vector<const NodeInfo*> rank_nodes(std::span<const NodeInfo> nodes, const P
   // choose the same node.
   std::vector<std::tuple<int, double, const NodeInfo*>> candidates;
   for (const NodeInfo& node : nodes) {
-    if (!accepts_replicas(node)) continue;
-    const int64_t available_bytes = get_available_bytes(node, request.space_class);
-    const bool is_preferred = node.node_id == request.local_node_id && available_bytes >= max_available_bytes / 2;
+    const bool is_local = node.node_id == request.local_node_id;  // It serves, so it is ready.
+    if (is_local ? node.is_draining : !accepts_replicas(node)) continue;
+    const int64_t available_bytes =
+        is_local ? request.local_available_bytes : get_available_bytes(node, request.space_class);
+    const bool is_preferred = is_local && available_bytes >= max_available_bytes / 2;
     const int tier = available_bytes < request.size ? 2 : is_preferred ? 0 : 1;
     const double weight = (1.0 + available_bytes) / (4.0 + node.buffer.active_stream_count);
     candidates.emplace_back(tier, std::exponential_distribution(weight)(random), &node);

@@ -16,6 +16,7 @@ struct PlacementRequest {
   int64_t size = 0;
   int replica_count = 1;
   NodeId local_node_id;
+  int64_t local_available_bytes = 0;  // Current, unlike its report.
   std::set<std::string> excluded_domains;
 };
 

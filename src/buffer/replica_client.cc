@@ -108,7 +108,7 @@ Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_reader(const FileReco
   // The local replica, then one in this failure domain. Rotating by reader spreads the load of the others.
   std::vector<ReplicaLocation> ranking = replicas;
   const auto rotation = static_cast<size_t>(file.file_id.value + context_.membership.node_id().value);
-  if (!ranking.empty()) std::ranges::rotate(ranking, ranking.begin() + rotation % ranking.size());
+  if (!ranking.empty()) std::rotate(ranking.begin(), ranking.begin() + rotation % ranking.size(), ranking.end());
   std::vector<std::pair<int, ReplicaLocation>> costs;
   for (const ReplicaLocation& replica : ranking) {
     const NodeInfo* node = find_node(*nodes, replica.node_id);
@@ -118,7 +118,7 @@ Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_reader(const FileReco
                                                                             : 2;
     costs.emplace_back(cost, replica);
   }
-  std::ranges::stable_sort(costs, {}, [](const auto& pair) { return pair.first; });
+  std::stable_sort(costs.begin(), costs.end(), [](const auto& left, const auto& right) { return left.first < right.first; });
   std::ranges::transform(costs, ranking.begin(), [](const auto& pair) { return pair.second; });
 
   auto reader =
@@ -146,7 +146,7 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   if (size.value_or(1) <= 0) return make_error(ErrorCode::invalid_argument, "size {} is not positive", *size);
   catalog::Membership& membership = context_.membership;
   const PlacementRequest placement{
-      .size = size.value_or(1), .replica_count = kUploadReplicaCount, .local_node_id = membership.node_id()};
+      .size = size.value_or(1), .replica_count = kUploadReplicaCount, .local_node_id = membership.node_id(), .local_available_bytes = local_->table.get_report().ingest_available_bytes};
   auto upload = std::make_unique<ReplicatedUpload>(membership.ids().generate<FileId>(), size);
   FTA_TRY(place_replicas(membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
     const ReplicaKey key{membership.ids().generate<ReplicaId>(), upload->id};

@@ -76,7 +76,7 @@ class ReplicaClient {
   Result<std::unique_ptr<ReplicaWriter>> open_writer(const FileRecord& file, catalog::SpaceClass space_class,
                                                      const std::optional<std::string>& excluded_domain = {});
 
-  // See BufferNode.
+  // See BufferNode. Precondition: `local` is not null.
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
   bool can_place_upload() const;
 

@@ -21,7 +21,7 @@ def list_all_replica_files(cluster):
 
 def count_live_replicas(cluster):
     """Returns the replica count of each file that has one."""
-    rows = cluster.query_catalog("SELECT count(*) FROM fta.replicas JOIN fta.nodes USING (node_id) "
+    rows = cluster.query_catalog("SELECT count(*) FROM replicas JOIN nodes USING (node_id) "
                                  "WHERE is_alive AND is_ready GROUP BY file_id")
     return [row[0] for row in rows]
 
@@ -186,7 +186,7 @@ def test_replicas_of_a_failed_node_are_copied_and_writes_continue(undrained_clus
     contents = write_files(cluster, "/before", 20, endpoint=1)
     getattr(cluster, fault)("buffer-1")
     contents |= write_files(cluster, "/after", 20, endpoint=0)
-    wait_until(lambda: cluster.query_catalog("SELECT NOT is_alive FROM fta.nodes WHERE name = 'buffer-1'")[0][0])
+    wait_until(lambda: cluster.query_catalog("SELECT NOT is_alive FROM nodes WHERE name = 'buffer-1'")[0][0])
     wait_for_two_replicas(cluster, len(contents))
     cluster.kill("buffer-0")
     check_contents(cluster, contents, endpoint=2)
