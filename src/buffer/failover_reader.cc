@@ -28,7 +28,7 @@ Status FailoverReader::open() {
 Result<std::string_view> FailoverReader::read() {
   while (remainder_.length > 0) {
     FTA_TRY(open());
-    const Result<std::string_view> part = source_->read();
+    Result<std::string_view> part = source_->read();
     if (!part || part->empty() || std::ssize(*part) > remainder_.length) {
       record_failure(part ? Error{ErrorCode::unavailable, "a replica returned the wrong length"} : part.error());
       continue;

@@ -159,7 +159,7 @@ Status visit_recorded_replicas(node::NodeContext& context,
 Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local) {
   FTA_TRY(local.store.initialize());
   while (true) {
-    const Status status = load_table(context, local).and_then([&] {
+    Status status = load_table(context, local).and_then([&] {
       return visit_recorded_replicas(
           context, [&](const auto& records) { return report_missing_replicas(context, local, records); });
     });

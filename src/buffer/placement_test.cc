@@ -19,7 +19,8 @@ NodeInfo make_node(int64_t id, const char* domain, int64_t available_bytes) {
 Result<std::vector<int64_t>> place_upload(const std::vector<NodeInfo>& nodes, int64_t size,
                                           const std::map<int64_t, ErrorCode>& refusals = {}) {
   std::vector<int64_t> ids;
-  FTA_TRY(place_replicas(nodes, {.size = size, .replica_count = 2, .local_node_id = NodeId{1}, .local_available_bytes = 600},
+  FTA_TRY(place_replicas(nodes,
+                         {.size = size, .replica_count = 2, .local_node_id = NodeId{1}, .local_available_bytes = 600},
                          [&](const NodeInfo& node) -> Status {
                            const int64_t id = node.node_id.value;
                            if (refusals.contains(id)) return make_error(refusals.at(id), "refused");

@@ -121,7 +121,7 @@ Status Repairer::verify_replica(const ReplicaRecord& replica, double rate_bytes_
     return make_error(ErrorCode::cancelled, "replica {} has been removed", replica.replica_id);
   };
   FTA_TRY(check_removal());
-  const Status status = local_.open_file(replica.replica_id, get_file_record(replica)).and_then([&](auto file) {
+  Status status = local_.open_file(replica.replica_id, get_file_record(replica)).and_then([&](auto file) {
     return file.verify([&](int64_t byte_count) {
       local_.counters.scrubbed_bytes += byte_count;
       // A short block costs a seek like a full one.

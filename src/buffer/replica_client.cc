@@ -118,7 +118,8 @@ Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_reader(const FileReco
                                                                             : 2;
     costs.emplace_back(cost, replica);
   }
-  std::stable_sort(costs.begin(), costs.end(), [](const auto& left, const auto& right) { return left.first < right.first; });
+  std::stable_sort(costs.begin(), costs.end(),
+                   [](const auto& left, const auto& right) { return left.first < right.first; });
   std::ranges::transform(costs, ranking.begin(), [](const auto& pair) { return pair.second; });
 
   auto reader =
@@ -145,8 +146,10 @@ Result<std::unique_ptr<ReplicaWriter>> ReplicaClient::open_writer(const FileReco
 Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t> size) {
   if (size.value_or(1) <= 0) return make_error(ErrorCode::invalid_argument, "size {} is not positive", *size);
   catalog::Membership& membership = context_.membership;
-  const PlacementRequest placement{
-      .size = size.value_or(1), .replica_count = kUploadReplicaCount, .local_node_id = membership.node_id(), .local_available_bytes = local_->table.get_report().ingest_available_bytes};
+  const PlacementRequest placement{.size = size.value_or(1),
+                                   .replica_count = kUploadReplicaCount,
+                                   .local_node_id = membership.node_id(),
+                                   .local_available_bytes = local_->table.get_report().ingest_available_bytes};
   auto upload = std::make_unique<ReplicatedUpload>(membership.ids().generate<FileId>(), size);
   FTA_TRY(place_replicas(membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
     const ReplicaKey key{membership.ids().generate<ReplicaId>(), upload->id};

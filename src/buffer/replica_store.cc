@@ -51,9 +51,9 @@ Result<std::optional<struct stat>> get_attributes(const fs::path& path) {
 
 }  // namespace
 
-ReplicaStore::ReplicaStore(fs::path data_directory, std::string cluster_id)
+ReplicaStore::ReplicaStore(const fs::path& data_directory, std::string cluster_id)
     : directory_(data_directory / "replicas"),
-      quarantine_directory_(std::move(data_directory) / "quarantine"),
+      quarantine_directory_(data_directory / "quarantine"),
       cluster_id_(std::move(cluster_id)) {}
 
 Status ReplicaStore::initialize() {

@@ -22,7 +22,7 @@ class ReplicaStore {
  public:
   static constexpr int kShardCount = 256;
 
-  ReplicaStore(std::filesystem::path data_directory, std::string cluster_id);
+  ReplicaStore(const std::filesystem::path& data_directory, std::string cluster_id);
 
   // Creates the directories and unlinks partial files. Fails with `halted` if the replicas are another cluster's (R7).
   Status initialize();
