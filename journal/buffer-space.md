@@ -1,6 +1,6 @@
 # Admission, eviction and failing peers
 
-These choices come from reasoning about races, and from the tests named here, not from benchmarks.
+These choices come from reasoning about races and from the tests named here. No alternative was benchmarked.
 
 ## Reserve at once, wait at the write
 
@@ -34,7 +34,9 @@ which are slow, have their own.
 
 A healthy peer can block a stream for 30 s during a catalog failover, so no I/O timeout is both safe and under 2 s.
 Leases take 3 s to expire, and say nothing about the path between two nodes. A blocked stream instead triggers a probe
-of its peer, and only an unanswered probe cancels it.
+of its peer, and only an unanswered probe cancels it. With one of three buffer nodes stopped by SIGSTOP, the slowest of
+20 sequential PUTs took 1.61, 1.67 and 1.69 s in three trials, and 0.06 s after one SIGKILL. None failed (32 cores, load
+average about 130).
 
 ## A read error is not corruption
 
