@@ -29,8 +29,9 @@ def is_healthiest_node(ha: Any) -> bool:
     return not ha.state_handler.is_leader() and bool(original_is_healthiest_node(ha))
 
 
+assert hasattr(Etcd3, "_update_leader"), "unsupported Patroni version"
+Etcd3._update_leader = catch_return_false_exception(renew_leader_key)
+Ha.is_healthiest_node = is_healthiest_node
+
 if __name__ == "__main__":
-    assert hasattr(Etcd3, "_update_leader"), "unsupported Patroni version"
-    Etcd3._update_leader = catch_return_false_exception(renew_leader_key)
-    Ha.is_healthiest_node = is_healthiest_node
     main()

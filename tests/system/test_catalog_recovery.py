@@ -8,6 +8,7 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -254,6 +255,46 @@ def test_deposed_primary_acknowledges_nothing(catalog, is_key_vacant):
         assert isinstance(insert.exception(), psycopg2.Error)
     catalog.check_recovery()
     assert catalog.query_catalog("SELECT id FROM public.probe WHERE id < 0", name=primary) == []
+
+
+def run_with_patroni_etcd_client(catalog, source):
+    """Runs `source` after a member's Patroni launcher. connect(scope, name) returns Patroni's client for its etcd."""
+    prelude = """
+import json, runpy, sys
+from patroni.dcs.etcd3 import Etcd3
+runpy.run_path(sys.argv[1] + "/bin/patroni")
+def connect(scope, name):
+    options = json.load(open(sys.argv[1] + "/patroni.yml"))["etcd3"]
+    return Etcd3({**options, "scope": scope, "name": name, "ttl": 60, "loop_wait": 1, "retry_timeout": 10})
+"""
+    subprocess.run([sys.executable, "-c", prelude + source, catalog.get_data_directory(MEMBERS[0])], check=True)
+
+
+def test_patroni_with_a_stale_view_does_not_overwrite_the_leader_key(catalog):
+    run_with_patroni_etcd_client(catalog, """
+deposed, successor = connect("test", "deposed"), connect("test", "successor")
+assert deposed.attempt_to_acquire_leader()
+assert deposed.get_cluster().leader.name == "deposed" and deposed.update_leader(None)
+deposed._client.call_rpc("/lease/revoke", {"ID": deposed._lease})
+assert successor.attempt_to_acquire_leader()
+assert not deposed.update_leader(None)
+""")
+
+
+def test_primary_that_loses_the_leader_key_needs_a_new_promotion(catalog):
+    def count_promotions():
+        return sum(catalog.read_log(name).count("approved the promotion") for name in MEMBERS)
+    promotion_count = count_promotions()
+    for name in catalog.get_roles()[1:]:
+        os.kill(list_pids(catalog, name, "bin/patroni")[0], signal.SIGSTOP)
+    run_with_patroni_etcd_client(catalog, """
+etcd = connect("fta", "operator")
+etcd._client.call_rpc("/lease/revoke", {"ID": etcd.get_cluster().leader.session})
+""")
+    time.sleep(3)
+    catalog.resume(*MEMBERS)
+    wait_until(lambda: count_promotions() > promotion_count, description="a promotion")
+    catalog.check_recovery()
 
 
 @pytest.mark.parametrize("title", ["bin/etcd", "bin/patroni", "postgres -D", "run-catalog-member"])
