@@ -98,10 +98,11 @@ void ClusterState::apply_tape(const catalog::TapeInfo& info, double rate_weight)
     pool.tapes.push_back(&tape);
     pool.library_ids.insert(info.library_id);
   }
-  if (!is_new && info.end_position > tape.end_position) {
+  // Only an ingest mount's bytes count: an import also fills tapes, at no drive's rate.
+  const bool is_ingest = tape.has_mount() && tape.drive->mount->kind == MountKind::write && !tape.is_repack_target;
+  if (is_ingest && info.end_position > tape.end_position) {
     const int64_t previous_bytes = tape.end_position == 0 ? 0 : tape.live_bytes + tape.dead_bytes;
-    const int64_t recorded_bytes = info.live_bytes + info.dead_bytes - previous_bytes;
-    if (!tape.is_repack_target) pool.ingest_bytes_per_s += rate_weight * recorded_bytes;
+    pool.ingest_bytes_per_s += rate_weight * (info.live_bytes + info.dead_bytes - previous_bytes);
   }
   static_cast<catalog::TapeInfo&>(tape) = info;
 }

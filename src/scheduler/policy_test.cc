@@ -38,6 +38,20 @@ TEST_F(PolicyTest, SizesWriteMountsFromTheIngestRate) {
   EXPECT_NEAR(Policy().decide(state).mounts.size(), 20, 1);
 }
 
+TEST_F(PolicyTest, CountsRecordedBytesAsIngestOnlyUnderAWriteMount) {
+  add_drives(1);
+  add_mount(0, MountKind::write, add_scratch_tapes(2).tape_id, 1);
+  ClusterState state(settings);
+  state.apply_view(view);
+  view.is_snapshot = false;
+  view.tapes[0].end_position = view.tapes[0].live_bytes = kDriveSecondBytes;
+  state.apply_view(view);
+  EXPECT_EQ(state.pools.at(PoolId{1}).ingest_bytes_per_s, 0);
+  view.tapes[1].end_position = view.tapes[1].live_bytes = kDriveSecondBytes;
+  state.apply_view(view);
+  EXPECT_GT(state.pools.at(PoolId{1}).ingest_bytes_per_s, 0);
+}
+
 TEST_F(PolicyTest, PrefersLoadedThenPartlyWrittenTapesWithRoom) {
   add_drives(3);
   const TapeId scratch_id = add_scratch_tapes(10).tape_id;
