@@ -37,8 +37,8 @@ struct NodeContext {
   // Adds a POST route with JSON bodies. `handler` takes (const Input&) or (const Input&, const auth::Principal&), and
   // returns a Result of a type that to_json accepts, or a Status, which is sent as {}.
   template <class Input, class Function>
-  void add_json_route(std::string path, auth::Permission permission, Function handler) const {
-    add_route("POST", std::move(path), permission,
+  void add_json_route(const std::string& path, auth::Permission permission, Function handler) const {
+    add_route("POST", path, permission,
               [handler](http::Exchange& exchange, const auth::Principal& principal) -> Status {
                 const Input input = FTA_TRY(exchange.read_json<Input>());
                 if constexpr (std::is_invocable_v<Function, const Input&>) {
@@ -51,10 +51,9 @@ struct NodeContext {
 
   // Calls a JSON route of another node. `url` is the node's URL followed by the path.
   template <class Output = json::value, class Input>
-  Result<Output> call_node(std::string url, const Input& input, std::optional<double> timeout_s = {},
+  Result<Output> call_node(const std::string& url, const Input& input, std::optional<double> timeout_s = {},
                            const std::stop_token& stop = {}) const {
-    return client.send_json<Output>({.method = "POST", .url = std::move(url), .io_timeout_s = timeout_s, .stop = stop},
-                                    input);
+    return client.send_json<Output>({.method = "POST", .url = url, .io_timeout_s = timeout_s, .stop = stop}, input);
   }
 
  private:

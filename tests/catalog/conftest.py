@@ -75,7 +75,8 @@ class Catalog(Session):
         """Returns the request of the commit."""
         request = {"identity": self.create_identity(), "path": path, "may_replace": True, "size": 100, "adler32": 7,
                    "file_id": self.generate_id(), "incarnation": self.buffers[0]["incarnation"],
-                   "replicas": [{"replica_id": self.generate_id(), "node_id": node["node_id"]} for node in self.buffers]}
+                   "replicas": [{"replica_id": self.generate_id(), "node_id": node["node_id"]}
+                                for node in self.buffers]}
         self.require("begin_upload", **request)
         return request
 

@@ -146,8 +146,10 @@ def test_protected_directory_refuses_every_removal(catalog):
     for function, request in (("delete_entry", {"path": "/a", "is_recursive": True}),
                               ("delete_files", {"paths": ["/0", "/a/b/f"]}),
                               ("move_entry", {"source": "/0", "destination": "/a/b/f", "may_replace": True})):
-        assert catalog.call(function, identity=catalog.create_identity(), **request)["error_code"] == "protected_directory"
-    assert [entry["name"] for entry in catalog.require("list_directory", path="/", after_name="", limit=9)] == ["0", "a"]
+        outcome = catalog.call(function, identity=catalog.create_identity(), **request)
+        assert outcome["error_code"] == "protected_directory"
+    entries = catalog.require("list_directory", path="/", after_name="", limit=9)
+    assert [entry["name"] for entry in entries] == ["0", "a"]
 
 
 def test_expiry_revokes_mounts_and_uploads_and_orders_copies(catalog):
@@ -186,6 +188,6 @@ def test_catalog_behind_a_node_halts_the_cluster(catalog):
 def test_import_records_archived_files(catalog):
     prefix = catalog.require("begin_import")["incarnation"] << 36
     catalog.require("import_tapes", tape_ids=[4, 1], capacity_bytes=999, files=[
-        {"file_id": prefix + index, "path": f"/old/{index}", "size": 5, "adler32": 1, "position": 10 * index, "length": 10}
-        for index in (1, 2)])
+        {"file_id": prefix + index, "path": f"/old/{index}", "size": 5, "adler32": 1, "position": 10 * index,
+         "length": 10} for index in (1, 2)])
     assert catalog.look_up("/old/2")["locality"] == "tape"

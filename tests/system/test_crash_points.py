@@ -40,7 +40,8 @@ def send(cluster, method, path, expected_status, **options):
 
     def attempt():
         with contextlib.suppress(requests.RequestException):
-            response = cluster.request(method, path, endpoint=random.choice(cluster.endpoints), headers=headers, **options)
+            response = cluster.request(method, path, endpoint=random.choice(cluster.endpoints), headers=headers,
+                                       **options)
             return [response] if response.status_code < 500 else None
 
     (response,) = wait_until(attempt, description=f"{method} {path}")
@@ -109,7 +110,7 @@ def test_crash_at_every_point_loses_and_leaks_nothing(cluster, group_index):
                 run_life_cycle(cluster, f"/{name}", name)
                 assert fault_point.get_reached_nodes(), f"no node reached {name}"
         cluster.up()
-        wait_until(lambda: get_status(cluster)["buffer"]["used_bytes"] == 0, description=f"an empty buffer after {name}")
+        wait_until(lambda: get_status(cluster)["buffer"]["used_bytes"] == 0, description=f"empty buffer after {name}")
         assert get_status(cluster)["tape"]["live_bytes"] == 0
         cluster.check_audit()
 
