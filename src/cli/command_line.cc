@@ -52,7 +52,8 @@ CommandSet::CommandSet(CLI::App& app) {
   app.add_option("--dir", directory_, "The directory of a cluster on this machine")->type_name("DIR");
   app.add_flag("--json", is_json_, "Print JSON");
   app.add_option("--timeout", timeout_s_, "How long to retry and to wait, such as 30s or 2h")
-      ->transform(make_unit_parser("timeout_s"));
+      ->transform(make_unit_parser("timeout_s"))
+      ->type_name("DURATION");
   app.footer(
       "Every command takes --dir DIR, --json and --timeout DURATION. Without --dir, FTA_ENDPOINT (URLs, separated\n"
       "by commas) and BEARER_TOKEN select the cluster. Exit status: 0 success, 1 failure, 2 usage, 75 try again.");

@@ -24,11 +24,12 @@ void add_selection(CLI::App& command, PathSelection& selection) {
       ->transform(make_path_normalizer());
   command.add_option("--from-file", selection.list_file, "A file with one path on each line; - is standard input")
       ->type_name("LIST");
-}
-
-void require_selection(const PathSelection& selection, bool has_alternative = false) {
-  if (selection.paths.empty() && selection.list_file.empty() && !has_alternative)
-    throw CLI::RequiredError("PATH or --from-file");
+  command.parse_complete_callback([&command, &selection] {
+    const CLI::Option* request = command.get_option_no_throw("--request");
+    if (selection.paths.empty() && selection.list_file.empty() && (request == nullptr || request->empty())) {
+      throw CLI::RequiredError("PATH or --from-file");
+    }
+  });
 }
 
 void add_transfer_commands(CLI::App& app, CommandSet& commands) {
@@ -85,11 +86,8 @@ void add_name_commands(CLI::App& app, CommandSet& commands) {
 
 void add_remove_command(CLI::App& app, CommandSet& commands) {
   auto& options = commands.make_options<RemoveOptions>();
-  CLI::App& remove =
-      commands.add_command(app, "rm", "Delete files and directories, permanently", [&](const Session& session) {
-        require_selection(options);
-        return remove_entries(session, options);
-      });
+  CLI::App& remove = commands.add_command(app, "rm", "Delete files and directories, permanently",
+                                          [&](const Session& session) { return remove_entries(session, options); });
   add_selection(remove, options);
   remove.add_flag("-r,--recursive", options.is_recursive, "Delete directories with all their content");
   remove.add_flag("-n,--dry-run", options.is_dry_run, "Count the files and bytes, and delete nothing");
@@ -99,11 +97,8 @@ void add_remove_command(CLI::App& app, CommandSet& commands) {
 
 void add_stage_commands(CLI::App& app, CommandSet& commands) {
   auto& options = commands.make_options<StageOptions>();
-  CLI::App& stage =
-      commands.add_command(app, "stage", "Recall files to disk and pin them", [&](const Session& session) {
-        require_selection(options, !options.request_id.empty());
-        return stage_files(session, options);
-      });
+  CLI::App& stage = commands.add_command(app, "stage", "Recall files to disk and pin them",
+                                         [&](const Session& session) { return stage_files(session, options); });
   add_selection(stage, options);
   stage.add_option("--lifetime", options.pin_lifetime_s, "How long the files stay pinned")
       ->transform(make_unit_parser("lifetime_s"));
@@ -113,10 +108,7 @@ void add_stage_commands(CLI::App& app, CommandSet& commands) {
       ->excludes("PATH", "--from-file");
 
   CLI::App& release = commands.add_command(app, "release", "Drop your pins on files, and evict them from disk",
-                                           [&](const Session& session) {
-                                             require_selection(options, !options.request_id.empty());
-                                             return release_files(session, options);
-                                           });
+                                           [&](const Session& session) { return release_files(session, options); });
   add_selection(release, options);
   release.add_option("--request", options.request_id, "Only drop this request's pins; without paths, end the request")
       ->type_name("ID");

@@ -63,6 +63,8 @@ Result<Usage> measure_paths(const Session& session, const std::vector<std::strin
 Status preview_removal(const Session& session, const std::vector<std::string>& paths, const RemoveOptions& options) {
   Status outcome;
   const Usage usage = FTA_TRY(measure_paths(session, paths, options, outcome));
+  if (!outcome && (!options.is_dry_run || usage.file_count == 0))
+    return make_error(outcome.error().code, "nothing was deleted");
   const std::string description =
       fmt::format("{} ({}) in {}", format_count(usage.file_count, "file"), format_bytes(usage.size),
                   paths.size() == 1 ? escape_for_terminal(paths.front()) : format_count(std::ssize(paths), "path"));
@@ -71,7 +73,6 @@ Status preview_removal(const Session& session, const std::vector<std::string>& p
                           "Would delete " + description);
     return outcome;
   }
-  if (!outcome) return make_error(outcome.error().code, "nothing was deleted");
   fmt::print(stderr, "Delete {}? This cannot be undone. [y/N] ", description);
   std::string answer;
   std::getline(std::cin, answer);
