@@ -14,14 +14,15 @@ namespace fta::catalog {
 struct BufferStatus {
   int64_t capacity_bytes = 0;
   int64_t used_bytes = 0;
+  int64_t unevictable_bytes = 0;       // Unarchived, pinned, being rewritten, or reserved.
   int64_t ingest_available_bytes = 0;  // Free or evictable, and open to uploads.
   int64_t unarchived_bytes = 0;
   int64_t unarchived_files = 0;
   std::optional<double> oldest_unarchived_age_s;
   int64_t pinned_bytes = 0;
   int64_t pinned_files = 0;
-  FTA_FIELDS(BufferStatus, capacity_bytes, used_bytes, ingest_available_bytes, unarchived_bytes, unarchived_files,
-             oldest_unarchived_age_s, pinned_bytes, pinned_files)
+  FTA_FIELDS(BufferStatus, capacity_bytes, used_bytes, unevictable_bytes, ingest_available_bytes, unarchived_bytes,
+             unarchived_files, oldest_unarchived_age_s, pinned_bytes, pinned_files)
 };
 
 struct PoolStatus {

@@ -60,6 +60,7 @@ def test_page_shows_the_cluster_and_hostile_names_as_text(shared_cluster, browse
     browser.get(f"{origin}/ui#token={cluster.admin_token}")
     wait_until(lambda: "to reclaim 2 MB" in read_text(browser, "#tape"))
     assert browser.current_url == origin + "/ui"
+    wait_until(lambda: "needed 6 MB" in read_text(browser, "#buffer"))
     assert "Unarchived\n3 MB" in read_text(browser, "#buffer")
     assert HOSTILE_USER in read_text(browser, "#queues")
     assert HOSTILE_USER in read_text(browser, "#deletes") and HOSTILE_PATH in read_text(browser, "#deletes")

@@ -70,10 +70,9 @@ function renderStatus({buffer, tape, queues, reclaim, drives, nodes, alarms, now
     `${drives.busy_count} of ${drives.usable_count} usable drives busy · ${new Date(now_s * 1000).toLocaleTimeString()}`;
   select("#alarms").replaceChildren(...alarms.map(alarm => createElement("li", {}, `${alarm.source}: ${alarm.message}`)));
 
-  // What uploads cannot reserve is held by unarchived files, pins, readers and the floors of recall and repack.
-  const unevictableBytes = Math.min(buffer.used_bytes, buffer.capacity_bytes - buffer.ingest_available_bytes);
   select("#buffer").replaceChildren(
-    ...createBar([["unevictable", "used", unevictableBytes], ["evictable", "used and evictable", buffer.used_bytes - unevictableBytes],
+    ...createBar([["unevictable", "needed", buffer.unevictable_bytes],
+                  ["evictable", "evictable", Math.max(0, buffer.used_bytes - buffer.unevictable_bytes)],
                   ["free", "free", buffer.capacity_bytes - buffer.used_bytes]]),
     createFigures({
       "Available to uploads": formatBytes(buffer.ingest_available_bytes), "Unarchived": formatBytes(buffer.unarchived_bytes),

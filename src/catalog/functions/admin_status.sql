@@ -19,7 +19,8 @@ SELECT tapes.*, CASE WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT 
 FROM tapes;
 
 -- Unlike greatest(), it keeps null.
-CREATE FUNCTION get_age(at_s float8) RETURNS float8 LANGUAGE sql STABLE RETURN get_time() - CASE WHEN at_s > get_time() THEN get_time() ELSE at_s END;
+CREATE FUNCTION get_age(at_s float8) RETURNS float8 LANGUAGE sql STABLE
+RETURN CASE WHEN at_s > get_time() THEN 0 ELSE get_time() - at_s END;
 
 CREATE FUNCTION get_buffer_status() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -30,6 +31,8 @@ DECLARE
 BEGIN
   RETURN (SELECT jsonb_build_object(
             'capacity_bytes', sum((report#>'{buffer,capacity_bytes}')::bigint), 'used_bytes', sum((report#>'{buffer,used_bytes}')::bigint),
+            'unevictable_bytes', sum((report#>'{buffer,ingest_bytes}')::bigint + (report#>'{buffer,recall_bytes}')::bigint
+                                     + (report#>'{buffer,repack_bytes}')::bigint),
             'ingest_available_bytes', sum((report#>'{buffer,ingest_available_bytes}')::bigint) FILTER (WHERE NOT is_draining))
           FROM node_reports WHERE role = 'buffer' AND is_alive)
       || (SELECT jsonb_build_object(
