@@ -97,6 +97,7 @@ Membership::~Membership() {
 }
 
 void Membership::send_heartbeat() {
+  const std::lock_guard send_lock(send_mutex_);
   SendHeartbeat heartbeat{.incarnation = incarnation()};
   {
     const std::lock_guard lock(reporter_mutex_);
@@ -132,8 +133,12 @@ std::shared_ptr<const NodeList> Membership::get_nodes() const {
 }
 
 void Membership::set_reporter(std::function<void(NodeReport&)> reporter) {
-  const std::lock_guard lock(reporter_mutex_);
-  reporter_ = std::move(reporter);
+  const bool has_report = reporter != nullptr;
+  {
+    const std::lock_guard lock(reporter_mutex_);
+    reporter_ = std::move(reporter);
+  }
+  if (has_report) send_heartbeat();
 }
 
 void Membership::halt_cluster(const std::string& reason) {

@@ -31,7 +31,7 @@ class Membership {
   std::shared_ptr<const NodeList> get_nodes() const;
 
   // `reporter` fills in each heartbeat's report, on the heartbeat thread; it must not block. Pass nullptr before
-  // destroying what it refers to.
+  // destroying what it refers to. The first report is sent by this call, so a node that is ready has reported.
   void set_reporter(std::function<void(NodeReport&)> reporter);
 
   // Raises the alarm, halts the whole cluster and exits. For evidence that the catalog is older than this node's data.
@@ -51,6 +51,7 @@ class Membership {
   std::unique_ptr<Catalog> catalog_;
   Registration registration_;
   std::unique_ptr<IdGenerator> ids_;
+  std::mutex send_mutex_;  // Keeps an older report from overwriting a newer one.
   std::mutex reporter_mutex_;
   std::function<void(NodeReport&)> reporter_;
   mutable std::mutex nodes_mutex_;

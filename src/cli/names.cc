@@ -36,7 +36,7 @@ json::object describe_entry(const std::string& path, const catalog::Entry& entry
 }
 
 std::string format_entry(const catalog::Entry& entry, bool is_long) {
-  const std::string name = escape_for_terminal(entry.name) + (entry.is_directory ? "/" : "");
+  std::string name = escape_for_terminal(entry.name) + (entry.is_directory ? "/" : "");
   if (!is_long) return name;
   const std::string state = !entry.is_directory  ? format_locality(entry.locality)
                             : entry.is_protected ? "protected"
@@ -100,6 +100,7 @@ Status show_usage(const Session& session, const std::string& path, int max_depth
   std::map<std::string, Usage> totals{{path, {1, entry.size}}};
   if (entry.is_directory) totals = FTA_TRY(measure_tree(session.client, path, max_depth));
   std::vector<UsageRow> rows;
+  rows.reserve(totals.size());
   for (const auto& [directory, usage] : totals) rows.push_back({usage.size, usage.file_count, directory});
   return session.print_rows<UsageRow>(rows);
 }

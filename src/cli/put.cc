@@ -107,6 +107,7 @@ Result<bool> upload_file(client::Client& client, const LocalFile& local, bool ma
 Status wait_for_archive(const Session& session, const std::vector<LocalFile>& files) {
   using catalog::Locality;
   std::vector<std::string> waiting_paths;
+  waiting_paths.reserve(files.size());
   for (const LocalFile& file : files) waiting_paths.push_back(file.path);
   Progress progress(files.size(), 0);
   FTA_TRY(session.wait_until("the tape copies; the upload itself is durable", [&]() -> Result<bool> {

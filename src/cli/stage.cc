@@ -26,6 +26,7 @@ Result<std::vector<std::string>> select_files(client::Client& client, const Path
 // The Tape REST API gives only a message, so the locality tells whether another attempt can succeed.
 Status report_failures(client::Client& client, const std::vector<catalog::StageFile>& files, Progress& progress) {
   std::vector<std::string> paths;
+  paths.reserve(files.size());
   for (const catalog::StageFile& file : files) paths.push_back(file.path);
   const auto localities = FTA_TRY(client.get_localities(paths));
   for (size_t index = 0; index < files.size(); ++index) {

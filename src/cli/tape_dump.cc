@@ -50,7 +50,7 @@ Status dump_tape(const DumpOptions& options, bool is_json) {
   const auto reader = FTA_TRY(tape::CartridgeReader::open(options.tape_file));
   std::vector<FileRow> rows;
   int64_t total_bytes = 0;
-  const Status listed = reader.list_files([&](int64_t position, const tape::FileHeader& header) -> Status {
+  Status listed = reader.list_files([&](int64_t position, const tape::FileHeader& header) -> Status {
     const auto contains_file = [&](const std::string& path) { return is_within_directory(header.path, path); };
     if (!options.paths.empty() && std::ranges::none_of(options.paths, contains_file)) return {};
     rows.push_back({position, header.file_id, header.copy_number, header.size, fmt::format("{:08x}", header.adler32),
