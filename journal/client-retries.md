@@ -28,3 +28,18 @@ or time has changed, so that the server discards the upload.
 The partial file's name contains the file id, whose content never changes, so no separate state file is needed. The
 checksum of the prefix is computed from the bytes on disk, not remembered: a prefix that a power loss damaged fails the
 final comparison, and the download starts again. That also makes an `fsync` of the partial file unnecessary.
+
+## First transfer figures
+
+Release build, three buffer nodes, drives down, cluster and files in RAM (`/dev/shm`), on a 32-core VM that other work
+kept at a load average of about 50. Three runs each, so these are lower bounds and not a tuning baseline.
+
+| Command | Wall time | CPU time of `fta` |
+|---|---|---|
+| `put` of 1 GB | 2.6 to 2.9 s | 0.6 to 0.8 s |
+| `get` of 1 GB | 1.3 to 1.6 s | 1.0 to 1.1 s |
+| `put -r` of 10,000 files of 4 KiB | 2.8 to 3.1 s | 1.5 to 1.7 s |
+| `get -r` of them | 1.6 to 1.8 s | 1.9 to 2.0 s |
+
+`put` mostly waits for the servers. `get` spends its time in the kernel, receiving and writing on one thread, which caps
+one file near 1 GB/s; overlapping the two, or direct I/O, has not been tried.
