@@ -10,7 +10,6 @@
 #include "bench/replay.h"
 #include "common/clock.h"
 #include "common/file.h"
-#include "common/json.h"
 #include "simulator/command.h"
 
 namespace fta::bench {
@@ -50,7 +49,7 @@ Result<Report> run_replay(const ReplayArguments& arguments, const std::stop_toke
   }
   std::filesystem::create_directories(report_path.parent_path());
   Report report = FTA_TRY(replay_trace(trace, arguments.options, stop));
-  FTA_TRY(replace_file(report_path, format_json(report) + "\n", 0644));
+  FTA_TRY(replace_file(report_path, format_report_json(report), 0644));
   return report;
 }
 

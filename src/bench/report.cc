@@ -4,10 +4,24 @@
 
 #include <algorithm>
 
+#include "common/json.h"
+
 namespace fta::bench {
 namespace {
 
 constexpr double kFaultAllowanceS = 20;
+
+// Boost.JSON writes one line, and every double with an exponent.
+std::string format_indented_json(const json::value& value, const std::string& indentation) {
+  if (value.is_double()) return fmt::format("{:.6f}", value.get_double());
+  if (!value.is_object() || value.get_object().empty()) return json::serialize(value);
+  std::vector<std::string> lines;
+  for (const auto& member : value.get_object()) {
+    lines.push_back(fmt::format("{}  {}: {}", indentation, json::serialize(member.key()),
+                                format_indented_json(member.value(), indentation + "  ")));
+  }
+  return fmt::format("{{\n{}\n{}}}", fmt::join(lines, ",\n"), indentation);
+}
 
 }  // namespace
 
@@ -54,6 +68,8 @@ void evaluate_gates(bool has_faults, double reclaim_deadline_s, Report& report) 
   if (report.reclaim_delay_max_s) check_limit("reclaim_delay_max_s", *report.reclaim_delay_max_s, reclaim_deadline_s);
   report.meets_gates = report.missed_gates.empty();
 }
+
+std::string format_report_json(const Report& report) { return format_indented_json(to_json(report), "") + "\n"; }
 
 std::string format_summary(const Report& report) {
   std::string text;

@@ -71,6 +71,9 @@ void summarize_waits(const WaitSamples& samples, Report& report);
 // Sets meets_gates and missed_gates from the other fields. The reclaim gate applies if reclaim_delay_max_s is set.
 void evaluate_gates(bool has_faults, double reclaim_deadline_s, Report& report);
 
+// Returns indented JSON with decimal fractions, and a final newline.
+std::string format_report_json(const Report& report);
+
 // Returns a few lines of text for a terminal.
 std::string format_summary(const Report& report);
 

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "common/json.h"
+
 namespace fta::bench {
 namespace {
 
@@ -52,6 +54,13 @@ TEST(Report, CountsAndReclaimDeadlineHaveNoFaultAllowance) {
   evaluate_gates(true, 600, report);
   EXPECT_THAT(report.missed_gates, ElementsAre("violation_count 1 > 0", "refused_put_count 2 > 0",
                                                "unfinished_count 3 > 0", "reclaim_delay_max_s 601 > 600"));
+}
+
+TEST(Report, JsonIsReadableAndParses) {
+  const Report report{.makespan_s = 372.5, .drive_seconds = {{"idle", 1}}, .violations = {{"kind", "/\"a\"", ""}}};
+  const std::string text = format_report_json(report);
+  EXPECT_THAT(text, testing::HasSubstr("\n  \"makespan_s\": 372.500000,\n"));
+  EXPECT_EQ(parse_json(text).value(), to_json(report));
 }
 
 }  // namespace
