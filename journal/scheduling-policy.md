@@ -5,7 +5,7 @@
 At load 5 of `lab_day.py`, writing alone needs 250 of the 400 drives, and the recalls need more than the rest. The policy
 has to keep three waits within their gates, also serve 4 drives, and never let one user or a repack starve the others.
 
-All figures are from `fta-bench simulate`, in seconds, for seeds 1/2/3. They are not measurements of the real cluster.
+Figures are from `fta-bench simulate`, in seconds, for seeds 1/2/3, except in "Against the real cluster".
 
 ## Design
 
@@ -28,7 +28,7 @@ load 475 tapes where 250 would do. Load 5.5 misses the gates (interactive p99 53
 
 ## Each idea's own gain
 
-Each row changes one thing. Rows marked * were measured when the idea was added, the others on the final policy.
+Each row changes one thing. Rows marked * were measured when the idea was added, the others before the last change to repack.
 
 | Idea | Trace and figure | Without | With |
 |---|---|---|---|
@@ -64,6 +64,26 @@ wait at load 1.
 - **The policy decides placement.** It does not: 40 datasets of 100 files need 292 read mounts under `adaptive` and 276
   under `cta`. Each write mount takes the oldest job whenever its own dataset has none queued, so a dataset reaches
   nearly every tape that is being written. Only the claim function can change that.
+
+## Against the real cluster
+
+A 60 s trace at load 1 loaded 593 tapes on the real cluster and 249 in the simulator, and the leader's metrics showed
+975 write mounts against 68. The ingest rate estimate counted every byte recorded on a tape, so the bulk import before
+the run looked like thousands of drives of ingest, and for a minute each new file got its own mount. Only bytes recorded
+under an ingest mount count now. Since then the two agree (one run each, cluster in RAM, on a busy machine):
+
+| Trace | | Archive p99 | Interactive p99 | Campaign p99 | Mounts |
+|---|---|---|---|---|---|
+| Load 1, 60 s | real | 20.4 | 19.9 | 42.2 | 248 |
+| | simulated | 19.1 | 19.9 | 42.1 | 249 |
+| Load 4, before that fix | real | 19.6 | 28.0 | 54.1 | 2180 |
+| | simulated | 18.3 | 28.1 | 53.2 | 1744 |
+
+Load 1 with a deadline of 600 took 603 s on the real cluster (simulated: 494), with half of the drives idle: repack sat
+at its buffer share, because each rewrite waited over a cycle for a write mount. Sizing repack writes for a quarter cycle
+alone gave 473/647/493 at load 1 (from 494/541/456) and 496/477/491 at load 2 (from 524/505/550). Also counting 1.6
+instead of 1.2 times a tape's length, so that long tapes start sooner, gave 475/546/477 and 493/484/526, for half as many
+mounts again at load 1. This has not been run on the real cluster yet.
 
 ## Against the baselines
 

@@ -39,9 +39,10 @@ double get_live_s(const ClusterState& state, const TapeState& tape) {
   return state.model.get_transfer_s(tape.live_bytes, tape.live_file_count);
 }
 
-// The elapsed time of a repack with enough drives: one drive reads while others write, and then one erases.
+// The elapsed time of a repack with enough drives: one drive reads, with pauses for buffer space, while others write,
+// and then one erases.
 double get_repack_latency_s(const ClusterState& state, const TapeState& tape) {
-  return 1.2 * get_live_s(state, tape) + 3 * state.model.cycle_s;
+  return 1.6 * get_live_s(state, tape) + 3 * state.model.cycle_s;
 }
 
 double get_deadline_at_s(const ClusterState& state, const TapeState& tape) {

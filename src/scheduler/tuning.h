@@ -34,6 +34,7 @@ struct Tuning {
   double repack_share = 0.3;              // Of the drives; the least that the reclaim plan counts on.
   double repack_start_priority = 0.7;     // Repack starts when it needs this fraction of the time left.
   double repack_priority_factor = 0.3;    // The priority of reclaim work that is just on schedule.
+  double repack_horizon_cycles = 0.25;    // Like write_horizon_cycles. Short, since queued rewrites hold buffer space.
   double repack_buffer_share = 0.35;      // Repack reads start only while repack holds less of the buffer.
   double landing_cycles = 0.25;           // A read counts this much of its transfer against the free buffer space.
   bool should_close_dirty_tapes = true;   // Stops appending to a tape that must be repacked before it would be full.
@@ -47,8 +48,8 @@ struct Tuning {
              ingest_share, write_horizon_cycles, write_start_priority, rate_window_cycles, loaded_tape_factor,
              preemption_factor, urgent_priority, short_quantum_cycles, long_quantum_cycles, write_interrupt_priority,
              empty_drive_share, library_cost_scale, should_expedite_reads, should_steal_reads, repack_priority_factor,
-             repack_share, repack_start_priority, repack_buffer_share, landing_cycles, should_close_dirty_tapes,
-             cta_threshold_cycles, cta_age_cycles, is_cta_interactive_first)
+             repack_share, repack_start_priority, repack_horizon_cycles, repack_buffer_share, landing_cycles,
+             should_close_dirty_tapes, cta_threshold_cycles, cta_age_cycles, is_cta_interactive_first)
 };
 
 }  // namespace fta::scheduler

@@ -23,7 +23,8 @@ double get_fill_factor(const BufferState& buffer) {
 std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id, bool is_repack, double target_wait_s) {
   const PoolState& pool = state.pools.at(pool_id);
   const QueueSummary& queue = is_repack ? pool.repack_queue : pool.ingest_queue;
-  const double horizon_s = (is_repack ? 1 : state.tuning.write_horizon_cycles) * state.model.cycle_s;
+  const double horizon_s =
+      (is_repack ? state.tuning.repack_horizon_cycles : state.tuning.write_horizon_cycles) * state.model.cycle_s;
   const double arriving_bytes = is_repack ? 0 : std::max(0.0, pool.ingest_bytes_per_s) * horizon_s;
   const double work_s = state.model.get_transfer_s(queue.byte_count + arriving_bytes, queue.job_count);
   const double age_s = queue.job_count > 0 ? state.get_age_s(queue.oldest_at_s) : 0;
@@ -32,7 +33,7 @@ std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id,
   const size_t max_count = std::min<size_t>(demands.size() + queue.job_count, state.count_usable_drives(pool));
   for (size_t index = 0; index < std::max(max_count, demands.size()); ++index) {
     const double wait_s = index == 0 ? age_s + horizon_s : work_s / index - horizon_s;
-    const bool is_further_mount = index > 0 && index >= demands.size();
+    const bool is_further_mount = index > 0 && index >= demands.size() && !is_repack;
     if (wait_s <= (is_further_mount ? state.tuning.write_start_priority * target_wait_s : 0)) break;
     if (index == demands.size())
       demands.push_back({.kind = MountKind::write, .is_repack = is_repack, .pool_id = pool_id});
