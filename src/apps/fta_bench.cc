@@ -1,4 +1,4 @@
-// fta-bench: replays a trace on a new local cluster, simulates one, or runs the demo.
+// fta-bench: replays a trace on a new local cluster, simulates one, streams real bytes, or runs the demo.
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +8,7 @@
 
 #include "bench/demo.h"
 #include "bench/replay.h"
+#include "bench/stream_load.h"
 #include "common/clock.h"
 #include "common/file.h"
 #include "simulator/command.h"
@@ -62,12 +63,22 @@ std::jthread stop_on_signal(std::stop_source& stop_source) {
   });
 }
 
+int run_stream_command(const StreamOptions& options, const std::stop_token& stop) {
+  const Result<StreamReport> report = run_stream_load(options, stop);
+  if (report) fmt::print("{}\n", format_json(*report));
+  if (report && report->error_count == 0) return EXIT_SUCCESS;
+  fmt::print(stderr, "fta-bench: {}\n", report ? report->errors.front() : report.error().message);
+  return EXIT_FAILURE;
+}
+
 int run_program(int argument_count, char** argument_values) {
   CLI::App app("Benchmarks of the Fairhaven Tape Archive", "fta-bench");
   app.set_version_flag("--version", FTA_VERSION);
   app.require_subcommand(1);
   ReplayArguments arguments;
   const CLI::App* replay_command = add_replay_command(app, arguments);
+  StreamOptions stream_options;
+  const CLI::App* stream_command = add_stream_command(app, stream_options);
   Status simulation_outcome;
   simulator::add_simulate_command(app, simulation_outcome);
   app.add_subcommand("demo", "Run a short mixed day on a temporary cluster");
@@ -85,6 +96,7 @@ int run_program(int argument_count, char** argument_values) {
   std::stop_source stop_source;
   const std::jthread signal_watcher = stop_on_signal(stop_source);
   const std::stop_token stop = stop_source.get_token();
+  if (stream_command->parsed()) return run_stream_command(stream_options, stop);
   const Result<Report> report = replay_command->parsed() ? run_replay(arguments, stop) : run_demo(stop);
   if (!report) {
     fmt::print(stderr, "fta-bench: {}\n", report.error().message);
