@@ -5,7 +5,7 @@ CORE_COUNT := $(shell nproc)
 # A system test runs a whole cluster, but mostly waits.
 TEST_WORKER_COUNT ?= $(shell expr $(CORE_COUNT) / 3 + 1)
 CXX_FILES := $(sort $(wildcard src/*/*.h src/*/*.cc src/*/*/*.h src/*/*/*.cc))
-PYTHON_PROGRAMS := $(wildcard bench/*.py tools/*.py src/*/*.py)
+PYTHON_PROGRAMS := $(wildcard bench/*.py tools/*.py src/*/*.py) $(filter-out tests/checker/test_%,$(wildcard tests/checker/*.py))
 
 .PHONY: build demo test test-build lint unit-test system-test format packages test-packages clean
 .NOTPARALLEL:

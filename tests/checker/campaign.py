@@ -1,0 +1,84 @@
+#!/usr/bin/python3
+"""Runs seeds of the workload under faults, each on its own local cluster. Exit status 1 if any seed fails.
+
+The programs come from $FTA_BIN_DIRECTORY (default build/test/bin). Partitions need root. A failing seed keeps its
+history, logs, replicas and tapes.
+"""
+
+import argparse
+import collections
+import concurrent.futures
+import json
+import os
+import pathlib
+import shutil
+import subprocess
+import sys
+import tempfile
+
+from history import Record, Violation
+from seeded_run import run_seed
+from standalone import format_violations
+
+
+def can_create_namespaces() -> bool:
+    probe = "ip link add name hub type bridge && ip link add name left type veth peer name right && nft add table probe"
+    return os.geteuid() == 0 and subprocess.run(["unshare", "--net", "sh", "-c", probe],
+                                                capture_output=True).returncode == 0
+
+
+def run_seed_in_subprocess(seed: int, options: argparse.Namespace, is_isolated: bool) -> Record:
+    directory = pathlib.Path(tempfile.mkdtemp(prefix=f"{options.prefix}{seed}-"))
+    directory.chmod(0o755)
+    arguments = [seed, str(directory), options.duration_s, not options.no_faults, is_isolated]
+    process = subprocess.run(["unshare", "--net"] * is_isolated + [sys.executable, __file__, "--run-seed",
+                             json.dumps(arguments)], capture_output=True, text=True)
+    result: Record = json.loads(process.stdout) if process.returncode == 0 else {
+        "faults": {}, "outcomes": {}, "violations": [["checker_error", process.stderr[-1500:]]]}
+    if result["violations"] or options.keep:
+        (directory / "result.json").write_text(json.dumps(result, indent=1))
+        for path in [*directory.glob("catalog-*/catalog-*/etcd"), *directory.glob("*/*.old")]:
+            shutil.rmtree(path)
+    else:
+        shutil.rmtree(directory)
+    print(f"seed {seed}: {sum(result['faults'].values())} faults, {sum(result['outcomes'].values())} operations, "
+          f"{len(result['violations'])} violations{f', kept in {directory}' * directory.exists()}\n" +
+          format_violations([Violation(*violation) for violation in result["violations"]]), end="", flush=True)
+    return result
+
+
+def parse_seeds(text: str) -> list[int]:
+    bounds = [part.split("-") for part in text.split(",")]
+    return [seed for bound in bounds for seed in range(int(bound[0]), int(bound[-1]) + 1)]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=parse_seeds, default=[1], help="such as 1-20 or 3,7")
+    parser.add_argument("--parallel", type=int, default=4, help="clusters at once; each takes about 1 GB of disk")
+    parser.add_argument("--duration-s", type=float, default=150, help="of the faults in each seed")
+    parser.add_argument("--no-faults", action="store_true")
+    parser.add_argument("--keep", action="store_true", help="also keeps the directories of passing seeds")
+    parser.add_argument("--prefix", default="fta-seed-", help="of the directories, in $TMPDIR")
+    parser.add_argument("--run-seed", type=json.loads, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.run_seed:
+        seed, directory, *arguments = options.run_seed
+        print(json.dumps(run_seed(seed, pathlib.Path(directory), *arguments)))
+        return 0
+    if not (is_isolated := can_create_namespaces()):
+        print("no partitions: they need root, network namespaces and nftables")
+    with concurrent.futures.ThreadPoolExecutor(options.parallel) as pool:
+        results = list(pool.map(lambda seed: run_seed_in_subprocess(seed, options, is_isolated), options.seeds))
+    for name in ("outcomes", "faults"):
+        counts = collections.Counter[str]()
+        for result in results:
+            counts.update(result[name])
+        print(f"{counts.total()} {name}: " + ", ".join(f"{kind}: {count}" for kind, count in sorted(counts.items())))
+    failed_count = sum(bool(result["violations"]) for result in results)
+    print(f"{failed_count} of {len(results)} seeds failed")
+    return 1 if failed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

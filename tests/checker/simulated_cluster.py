@@ -1,0 +1,180 @@
+"""A cluster on this machine in which every node, or library with its tape servers, is a host of an inventory.
+
+With `is_isolated`, this process must be root in a network namespace of its own. Each host then gets a namespace too,
+so that nftables can partition the hosts. Otherwise the hosts have loopback addresses.
+"""
+
+import concurrent.futures
+import json
+import os
+import pathlib
+import random
+import subprocess
+from typing import Iterable
+
+from history import Record, wait_until
+
+REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
+BIN_DIRECTORY = pathlib.Path(os.environ.get("FTA_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build/test/bin")).resolve()
+FAKETIME_LIBRARIES = sorted(pathlib.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+TAPES_PER_LIBRARY = 40
+FIRST_PORT = 7400
+
+# The hosts of each simulated machine, which is a failure domain.
+MACHINES = {
+    "machine-0": ["catalog-0", "buffer-0", "library-0"],
+    "machine-1": ["catalog-1", "buffer-1", "library-1", "scheduler-0"],
+    "machine-2": ["catalog-2", "buffer-2", "scheduler-1"],
+}
+HOSTS = sorted(host for hosts in MACHINES.values() for host in hosts)
+LIBRARIES = {"library-0": ["tape-0", "tape-1"], "library-1": ["tape-2", "tape-3"]}
+NODE_HOSTS = {node: host for host in HOSTS for node in LIBRARIES.get(host, [host])}
+
+
+def get_role(node: str) -> str:
+    return node.partition("-")[0]
+
+
+def list_nodes(role: str) -> list[str]:
+    return [node for node in NODE_HOSTS if get_role(node) == role]
+
+
+def run_command(*arguments: object, input_text: str | None = None) -> str:
+    result = subprocess.run(list(map(str, arguments)), input=input_text, capture_output=True, text=True, timeout=180)
+    if result.returncode:
+        raise RuntimeError(f"{arguments} exited with status {result.returncode}: {result.stderr}")
+    return result.stdout
+
+
+class SimulatedCluster:
+    def __init__(self, directory: pathlib.Path, is_isolated: bool, has_fake_clocks: bool) -> None:
+        self.directory = directory
+        self.is_isolated = is_isolated
+        self.has_fake_clocks = has_fake_clocks
+        self._subnet = "10.0.0" if is_isolated else f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+        self._namespace_holders: dict[str, subprocess.Popen[bytes]] = {}
+
+    def get_address(self, host: str) -> str:
+        return f"{self._subnet}.{HOSTS.index(host) + 1}"
+
+    def get_data_directory(self, node: str) -> pathlib.Path:
+        return self.directory / NODE_HOSTS[node] / node
+
+    def get_library_directory(self, library: str) -> pathlib.Path:
+        return self.directory / library / library
+
+    def list_storage_directories(self) -> list[pathlib.Path]:
+        return [*map(self.get_data_directory, list_nodes("buffer")), *map(self.get_library_directory, LIBRARIES)]
+
+    def list_endpoints(self) -> list[str]:
+        return [f"http://{self.get_address(node)}:{FIRST_PORT}" for node in list_nodes("buffer")]
+
+    def read_token(self) -> str:
+        return str(json.loads((self.directory / "buffer-0/cluster.json").read_text())["admin_token"])
+
+    def start(self) -> None:
+        """Returns when every node is ready."""
+        if self.is_isolated:
+            self._create_network()
+        for host in HOSTS:
+            (self.directory / host).mkdir()
+            self.set_clock_offset(host, 0)
+        (self.directory / "inventory.toml").write_text(self._format_inventory())
+        run_command(BIN_DIRECTORY / "fta", "cluster", "create-secrets", self.directory / "secrets")
+        with concurrent.futures.ThreadPoolExecutor(len(HOSTS)) as pool:
+            list(pool.map(lambda host: self._run_launcher(
+                host, "up", "--inventory", self.directory / "inventory.toml", "--host", host, "--wait"), HOSTS))
+
+    def stop(self) -> None:
+        with concurrent.futures.ThreadPoolExecutor(len(HOSTS)) as pool:
+            list(pool.map(lambda host: self._run_launcher(host, "down", "--dir", self.directory / host),
+                          [host for host in HOSTS if (self.directory / host / "cluster.json").exists()]))
+        for holder in self._namespace_holders.values():
+            holder.communicate()
+
+    def change_nodes(self, command: str, nodes: list[str]) -> None:
+        """Runs `fta cluster kill|start|pause|resume` for all `nodes` at once."""
+        with concurrent.futures.ThreadPoolExecutor(len(nodes)) as pool:
+            list(pool.map(lambda node: self._run_launcher(
+                NODE_HOSTS[node], command, node, "--dir", self.directory / NODE_HOSTS[node]), nodes))
+
+    def describe_node(self, node: str) -> Record:
+        host = NODE_HOSTS[node]
+        nodes = json.loads(self._run_launcher(host, "status", "--json", "--dir", self.directory / host))["nodes"]
+        return dict(next(description for description in nodes if description["name"] == node))
+
+    def is_running(self, node: str) -> bool:
+        """Unlike describe_node, this needs no answer from any node."""
+        nodes = json.loads((self.directory / NODE_HOSTS[node] / "cluster.json").read_text())["nodes"]
+        pid = next(description["pid"] for description in nodes if description["name"] == node)
+        try:
+            return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+
+    def block_packets(self, table: str, sources: Iterable[str], destinations: Iterable[str]) -> None:
+        addresses = ", ".join(map(self.get_address, sources))
+        for host in destinations:
+            self._run_on_host(host, "nft", "-f", "-", input_text=(
+                f"table ip {table} {{ chain input {{ type filter hook input priority 0; "
+                f"ip saddr {{ {addresses} }} drop; }}; }}\n"))
+
+    def unblock_packets(self, table: str, destinations: Iterable[str]) -> None:
+        for host in destinations:
+            self._run_on_host(host, "nft", "delete", "table", "ip", table)
+
+    def set_clock_offset(self, host: str, offset_s: int) -> None:
+        """Takes effect within a second, if `has_fake_clocks`."""
+        (path := self.directory / host / "clock-offset.new").write_text(f"{offset_s:+d}\n")
+        path.rename(path.with_suffix(""))
+
+    def _list_clock_variables(self, host_directory: object) -> list[str]:
+        return [f"LD_PRELOAD={FAKETIME_LIBRARIES[0]}", f"FAKETIME_TIMESTAMP_FILE={host_directory}/clock-offset",
+                "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0",
+                "NO_FAKE_STAT=1"]
+
+    def _run_on_host(self, host: str, *arguments: object, input_text: str | None = None) -> str:
+        prefix = ["nsenter", "--net", "--target", self._namespace_holders[host].pid] if self.is_isolated else []
+        return run_command(*prefix, *arguments, input_text=input_text)
+
+    def _run_launcher(self, host: str, *arguments: object) -> str:
+        is_faked = self.has_fake_clocks and arguments[0] in ("up", "start") and get_role(host) != "catalog"
+        variables = self._list_clock_variables(self.directory / host) if is_faked else []
+        return self._run_on_host(host, "env", *variables, BIN_DIRECTORY / "fta", "cluster", *arguments)
+
+    def _create_network(self) -> None:
+        run_command("ip", "-batch", "-", input_text=(
+            f"link set lo up\nlink add name hub type bridge\naddr add {self._subnet}.254/24 dev hub\n"
+            "link set hub up\n"))
+        for host in HOSTS:
+            # The holder exits when this process closes its input, also by dying.
+            holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
+            self._namespace_holders[host] = holder
+            if not wait_until(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != os.readlink("/proc/self/ns/net"),
+                              30, 0.01):
+                raise RuntimeError(f"no network namespace for {host} after 30 s")
+            run_command("ip", "-batch", "-", input_text=(
+                f"link add name {host} type veth peer name eth0 netns {holder.pid}\nlink set {host} master hub up\n"))
+            self._run_on_host(host, "ip", "-batch", "-", input_text=(
+                f"link set lo up\naddr add {self.get_address(host)}/24 dev eth0\nlink set eth0 up\n"))
+
+    def _format_inventory(self) -> str:
+        text = 'secrets_directory = "secrets"\n[settings]\nallow_plaintext = true\n'
+        text += pathlib.Path(__file__).with_name("settings.toml").read_text()
+        if self.has_fake_clocks:
+            # A catalog member passes on no environment. Its Python runs Patroni, and through it PostgreSQL.
+            wrapper = self.directory / "python-with-fake-clock"
+            variables = " ".join(self._list_clock_variables('"${1%/*/bin/*}"'))
+            wrapper.write_text(f'#!/bin/sh\nexec env {variables} /usr/bin/python3 "$@"\n')
+            wrapper.chmod(0o755)
+            text += f'python_program = "{wrapper}"\n'
+        for machine, hosts in MACHINES.items():
+            for host in hosts:
+                nodes = ", ".join(
+                    f'{{role = "{get_role(node)}", name = "{node}"{", drives = 2" if host in LIBRARIES else ""}}}'
+                    for node in LIBRARIES.get(host, [host]))
+                text += (f'[[hosts]]\nname = "{host}"\naddress = "{self.get_address(host)}"\ndirectory = "{host}"\n'
+                         f'failure_domain = "{machine}"\nfirst_port = {FIRST_PORT}\nnodes = [{nodes}]\n')
+                if host in LIBRARIES:
+                    text += f'libraries = [{{name = "{host}", tapes = {TAPES_PER_LIBRARY}}}]\n'
+        return text
