@@ -70,7 +70,7 @@ class Injector:
         if wait_until(marker.exists, REACH_TIMEOUT_S, 0.05):
             with self.pause_nodes([node]) if is_process_paused else contextlib.nullcontext():
                 time.sleep(hold_s)
-        path.unlink()
+        path.unlink(missing_ok=True)  # A crash disarms its point.
         time.sleep(0.1)  # A thread can have read the action just before the unlink.
         return marker.exists()
 

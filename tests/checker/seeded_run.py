@@ -65,7 +65,8 @@ def run_workload(injector: Injector, workload: Workload, duration_s: float, has_
                 futures.extend(pool.submit(inject_transient_faults, injector, f"transient {workload.seed} {index}")
                                for index in range(TRANSIENT_FAULT_THREAD_COUNT))
             try:
-                time.sleep(duration_s)
+                time.sleep(duration_s * (not has_faults))
+                concurrent.futures.wait(futures, duration_s, concurrent.futures.FIRST_EXCEPTION)
             finally:
                 injector.stop_event.set()
             concurrent.futures.wait(futures[1:])
