@@ -5,7 +5,7 @@ add_executable(fta fta.cc)
 target_link_libraries(fta fta_cli)
 
 add_executable(fta-bench fta_bench.cc)
-target_link_libraries(fta-bench fta_bench fta_simulator)
+target_link_libraries(fta-bench fta_bench fta_control_bench fta_simulator)
 add_dependencies(fta-bench fta ftad)
 
 add_executable(http-loopback EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/http_loopback.cc)

@@ -1,4 +1,4 @@
-// fta-bench: replays a trace on a new local cluster, simulates one, streams real bytes, or runs the demo.
+// fta-bench: wires the benchmarks of docs/benchmarks.md and the demo to the command line.
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -11,6 +11,7 @@
 #include "bench/stream_load.h"
 #include "common/clock.h"
 #include "common/file.h"
+#include "control_bench/command.h"
 #include "simulator/command.h"
 
 namespace fta::bench {
@@ -81,6 +82,8 @@ int run_program(int argument_count, char** argument_values) {
   const CLI::App* stream_command = add_stream_command(app, stream_options);
   Status simulation_outcome;
   simulator::add_simulate_command(app, simulation_outcome);
+  control_bench::Options control_options;
+  const CLI::App* control_command = control_bench::add_command(app, control_options);
   app.add_subcommand("demo", "Run a short mixed day on a temporary cluster");
   try {
     app.parse(argument_count, argument_values);
@@ -97,6 +100,11 @@ int run_program(int argument_count, char** argument_values) {
   const std::jthread signal_watcher = stop_on_signal(stop_source);
   const std::stop_token stop = stop_source.get_token();
   if (stream_command->parsed()) return run_stream_command(stream_options, stop);
+  if (control_command->parsed()) {
+    const Status status = control_bench::run_command(control_options, stop);
+    if (!status) fmt::print(stderr, "fta-bench: {}\n", status.error().message);
+    return status ? EXIT_SUCCESS : EXIT_FAILURE;
+  }
   const Result<Report> report = replay_command->parsed() ? run_replay(arguments, stop) : run_demo(stop);
   if (!report) {
     fmt::print(stderr, "fta-bench: {}\n", report.error().message);

@@ -52,6 +52,7 @@ Result<std::vector<TapeGroup>> assign_tapes(const Testbed& testbed, const Trace&
   std::vector<std::vector<catalog::TapeInfo>> blank_tapes;
   for (const LibraryConfig& library : libraries) {
     blank_tapes.push_back(FTA_TRY(list_tapes(testbed.catalog, library)));
+    std::erase_if(blank_tapes.back(), [](const catalog::TapeInfo& tape) { return !tape.is_scratch; });
     std::ranges::reverse(blank_tapes.back());
   }
   const int64_t payload_limit =

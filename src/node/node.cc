@@ -1,8 +1,10 @@
 #include "node/node.h"
 
 #include <prometheus/counter.h>
+#include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/text_serializer.h>
+#include <sys/resource.h>
 
 namespace fta::node {
 namespace {
@@ -34,8 +36,16 @@ void add_monitoring_routes(const NodeContext& context) {
       return exchange.respond({200, {{"Content-Type", "text/plain"}}, "ok\n"});
     });
   }
+  prometheus::Gauge& peak_memory = prometheus::BuildGauge()
+                                       .Name("fta_process_peak_resident_bytes")
+                                       .Help("The largest resident set size of this process so far")
+                                       .Register(context.metrics)
+                                       .Add({});
   context.add_route("GET", "/metrics", auth::Permission::authenticated,
-                    [&metrics = context.metrics](http::Exchange& exchange, const auth::Principal&) {
+                    [&metrics = context.metrics, &peak_memory](http::Exchange& exchange, const auth::Principal&) {
+                      rusage usage{};
+                      FTA_CHECK(::getrusage(RUSAGE_SELF, &usage) == 0);
+                      peak_memory.Set(1024.0 * static_cast<double>(usage.ru_maxrss));
                       return exchange.respond({200,
                                                {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
                                                prometheus::TextSerializer().Serialize(metrics.Collect())});

@@ -21,7 +21,7 @@ LeaderMetrics::LeaderMetrics(prometheus::Registry& registry)
                     .Add({})),
       tick_seconds(prometheus::BuildHistogram()
                        .Name("fta_scheduler_tick_seconds")
-                       .Help("Duration of the steps of a tick: view, decide and apply")
+                       .Help("Duration of the steps of a tick: view, decide, apply and their total")
                        .Register(registry)),
       orders(prometheus::BuildCounter()
                  .Name("fta_scheduler_orders_total")
@@ -35,8 +35,9 @@ Leader::Leader(catalog::Membership& membership, const Settings& settings, catalo
       state_(settings),
       maintenance_tasks_(membership, settings, term),
       tick_thread_(run_periodically(kTickIntervalS, [this](const std::stop_token& stop) {
+        double started_at_s = get_monotonic_s();
         const Status status = run_tick();
-        if (status) return;
+        if (status) return record_step("total", started_at_s);
         spdlog::warn("term={}: the scheduling tick failed and is repeated: {}", term_, status.error().message);
         sleep_for(kRetryDelayS, stop);
       })) {}
@@ -76,7 +77,8 @@ Status Leader::run_tick() {
 }
 
 void Leader::record_step(const std::string& step, double& started_at_s) {
-  static const prometheus::Histogram::BucketBoundaries kBuckets = {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.5, 2};
+  static const prometheus::Histogram::BucketBoundaries kBuckets = {0.001, 0.002, 0.005, 0.01, 0.02, 0.03, 0.04,
+                                                                   0.05,  0.075, 0.1,   0.2,  0.5,  2};
   const double now_s = get_monotonic_s();
   metrics_.tick_seconds.Add({{"step", step}}, kBuckets).Observe(now_s - std::exchange(started_at_s, now_s));
 }

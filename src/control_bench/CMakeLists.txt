@@ -1,0 +1,1 @@
+fta_add_module(control_bench LIBRARIES fta_bench)
