@@ -3,6 +3,7 @@
 #include <jwt.h>
 #include <openssl/core_names.h>
 #include <openssl/ec.h>
+#include <openssl/err.h>
 #include <openssl/hmac.h>
 #include <openssl/param_build.h>
 #include <openssl/pem.h>
@@ -33,6 +34,19 @@ std::string format_pem(const EVP_PKEY* key, bool is_private) {
 
 auto parse_big_number(std::string_view bytes) {
   return take_ownership(BN_bin2bn(get_bytes(bytes), static_cast<int>(bytes.size()), nullptr), BN_free);
+}
+
+// Converts R and S, as JWS concatenates them, to DER.
+Result<std::string> convert_ecdsa_signature(std::string_view numbers) {
+  constexpr size_t kNumberBytes = 32;
+  if (numbers.size() != 2 * kNumberBytes) return make_error(ErrorCode::invalid_argument, "not an ES256 signature");
+  const auto signature = take_ownership(ECDSA_SIG_new(), ECDSA_SIG_free);
+  FTA_CHECK(ECDSA_SIG_set0(signature.get(), parse_big_number(numbers.substr(0, kNumberBytes)).release(),
+                           parse_big_number(numbers.substr(kNumberBytes)).release()) == 1);
+  std::string der(i2d_ECDSA_SIG(signature.get(), nullptr), '\0');
+  auto* output = reinterpret_cast<unsigned char*>(der.data());
+  i2d_ECDSA_SIG(signature.get(), &output);
+  return der;
 }
 
 }  // namespace
@@ -98,11 +112,20 @@ Result<std::string> sign_jwt(const json::value& claims, const std::string& priva
   return std::string(token.get());
 }
 
+// libjwt cannot do this: it rejects every `typ` but JWT, such as the at+jwt of RFC 9068.
 bool has_valid_signature(const std::string& token, const PublicKey& key) {
-  jwt_t* decoded = nullptr;
-  if (jwt_decode(&decoded, token.c_str(), get_bytes(key.pem), static_cast<int>(key.pem.size())) != 0) return false;
-  // libjwt uses the token's own `alg`, and would accept HS256 with the public key as the secret.
-  return jwt_get_alg(take_ownership(decoded, jwt_free).get()) == jwt_str_alg(key.algorithm.c_str());
+  const size_t signed_size = token.rfind('.');
+  Result<std::string> signature = decode_base64url(token.substr(signed_size + 1));
+  if (signature && key.algorithm == "ES256") signature = convert_ecdsa_signature(*signature);
+  if (signed_size == token.npos || !signature) return false;
+  const auto input = take_ownership(BIO_new_mem_buf(key.pem.c_str(), -1), BIO_free);
+  const auto public_key = take_ownership(PEM_read_bio_PUBKEY(input.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  const auto context = take_ownership(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const bool is_valid =
+      public_key && EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, public_key.get()) == 1 &&
+      EVP_DigestVerify(context.get(), get_bytes(*signature), signature->size(), get_bytes(token), signed_size) == 1;
+  ERR_clear_error();  // A later TLS call on this thread would report these errors as its own.
+  return is_valid;
 }
 
 std::string compute_hmac(std::string_view key, std::string_view message) {

@@ -173,9 +173,7 @@ class JwtAuthority final : public TokenAuthority {
     const IssuerConfig& issuer = is_own_issuer ? own_issuer_ : outside_issuer->second.config();
     const PublicKey key = is_own_issuer ? public_key_ : FTA_TRY(outside_issuer->second.find_key(header.kid));
     if (header.alg != key.algorithm) return reject_token(fmt::format("alg must be {}", key.algorithm));
-    if (!decode_base64url(token.substr(signature_offset)) || !has_valid_signature(token, key)) {
-      return reject_token("wrong signature");
-    }
+    if (!has_valid_signature(token, key)) return reject_token("wrong signature");
     if (!has_audience(claims.aud, issuer.audiences)) return reject_token("wrong audience");
     if (!claims.exp && !is_own_issuer) return reject_token("no exp claim");
     Result<Principal> principal = create_principal(claims, issuer, is_own_issuer);

@@ -179,6 +179,17 @@ TEST_F(TokenTest, RejectsMalformedAndWronglySignedTokens) {
   }
 }
 
+TEST_F(TokenTest, AcceptsAccessTokensOfRfc9068) {
+  run_openssl("genrsa -out rsa.pem 2048");
+  publish_keys({export_json_web_key(read_file(get_path("rsa.pem")).value(), "rsa")});
+  load_authority({});
+  const std::string signed_part = encode_base64url(R"({"alg":"RS256","kid":"rsa","typ":"at+jwt"})") + "." +
+                                  encode_base64url(json::serialize(create_claims()));
+  ASSERT_TRUE(replace_file(get_path("signed_part"), signed_part));
+  run_openssl("dgst -sha256 -sign rsa.pem -out signature signed_part");
+  EXPECT_EQ(get_rejection(signed_part + "." + encode_base64url(read_file(get_path("signature")).value())), "accepted");
+}
+
 TEST_F(TokenTest, FollowsKeyRotation) {
   load_authority({{"key_refresh_s", 0}});
   run_openssl("genrsa -out rsa.pem 2048");
