@@ -10,12 +10,16 @@ namespace {
 
 // An unread body up to this size is discarded, and the connection is kept.
 constexpr int64_t kMaxDiscardedBytes = 64 << 10;
+constexpr int64_t kUnchargedBodyBytes = 64 << 10;  // max_connections bounds their total.
 constexpr double kLingerIdleTimeoutS = 2;
 constexpr double kLingerTotalTimeoutS = 30;
 
 class ConnectionExchange final : public Exchange {
  public:
-  ConnectionExchange(Connection& connection, std::stop_token stop) : connection_(connection), stop_(std::move(stop)) {}
+  ConnectionExchange(Connection& connection, std::stop_token stop, std::atomic<int64_t>& free_body_bytes)
+      : connection_(connection), stop_(std::move(stop)), free_body_bytes_(free_body_bytes) {}
+
+  ~ConnectionExchange() override { release_buffered_bytes(); }
 
   Status set_request(Head head, bool allows_keep_alive) {
     is_http_1_1_ = head.is_http_1_1;
@@ -89,6 +93,7 @@ class ConnectionExchange final : public Exchange {
 
   // Completes or aborts the response after a handler returned `result`. Returns true if another request can follow.
   bool finish(Status result) {
+    release_buffered_bytes();
     if (result && !has_begun_response()) result = make_error(ErrorCode::internal, "the handler sent no response");
     if (!result) log_error(result.error());
     if (!result && !has_begun_response()) result = respond_with_error(result.error());
@@ -106,6 +111,23 @@ class ConnectionExchange final : public Exchange {
   }
 
  private:
+  // Charging bytes as they arrive lets an idle sender hold nothing, and refusing instead of waiting cannot deadlock.
+  Status charge_buffered_bytes(size_t byte_count) override {
+    const int64_t old_charge = get_charged_bytes();
+    buffered_bytes_ += static_cast<int64_t>(byte_count);
+    const int64_t increase = get_charged_bytes() - old_charge;
+    if (increase == 0 || (free_body_bytes_ -= increase) >= 0) return {};
+    release_buffered_bytes();
+    return make_error(ErrorCode::unavailable, "the node is processing too many large request bodies");
+  }
+
+  int64_t get_charged_bytes() const { return std::max<int64_t>(buffered_bytes_ - kUnchargedBodyBytes, 0); }
+
+  void release_buffered_bytes() {
+    if (get_charged_bytes() > 0) free_body_bytes_ += get_charged_bytes();
+    buffered_bytes_ = 0;
+  }
+
   void log_error(const Error& error) const {
     const auto level = get_http_status(error.code) == 500 ? spdlog::level::err : spdlog::level::debug;
     spdlog::log(level, "{} {} failed: {}", request_.method, request_.path, error.message);
@@ -131,6 +153,8 @@ class ConnectionExchange final : public Exchange {
 
   Connection& connection_;
   std::stop_token stop_;
+  std::atomic<int64_t>& free_body_bytes_;
+  int64_t buffered_bytes_ = 0;
   Request request_;
   int status_ = 0;
   bool is_http_1_1_ = true;
@@ -159,7 +183,12 @@ Result<size_t> Exchange::read(std::span<char> buffer) {
 }
 
 Result<std::string> Exchange::read_body(size_t max_bytes) {
-  return read_to_end([this](auto part) { return read_some(part); }, request().content_length, max_bytes);
+  const auto read_part = [this](std::span<char> part) -> Result<size_t> {
+    const size_t byte_count = FTA_TRY(read_some(part));
+    FTA_TRY(charge_buffered_bytes(byte_count));
+    return byte_count;
+  };
+  return read_to_end(read_part, request().content_length, max_bytes);
 }
 
 Status Exchange::respond(const Response& response) {
@@ -168,7 +197,7 @@ Status Exchange::respond(const Response& response) {
 }
 
 bool serve_request(Connection& connection, const Handler& handler, const ServerOptions& options,
-                   const std::stop_token& stop, bool allows_keep_alive) {
+                   const std::stop_token& stop, bool allows_keep_alive, std::atomic<int64_t>& free_body_bytes) {
   connection.socket().set_timeout(options.idle_timeout_s);
   if (!connection.await_input()) return false;
   const double start_s = get_monotonic_s();
@@ -176,7 +205,7 @@ bool serve_request(Connection& connection, const Handler& handler, const ServerO
   Result<Head> head = connection.read_request_head();
   connection.socket().set_timeout(options.io_timeout_s);
 
-  ConnectionExchange exchange(connection, stop);
+  ConnectionExchange exchange(connection, stop, free_body_bytes);
   Status result =
       head ? exchange.set_request(std::move(*head), allows_keep_alive) : reject_head(exchange, head.error());
   if (head && result) result = call_handler(handler, exchange);

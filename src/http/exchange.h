@@ -1,6 +1,8 @@
 // The server's side of one request. Internal to this module.
 #pragma once
 
+#include <atomic>
+
 #include "http/connection.h"
 #include "http/server.h"
 
@@ -9,6 +11,6 @@ namespace fta::http {
 // Reads one request from `connection` and answers it with `handler`. Returns true if another request can follow, which
 // requires `allows_keep_alive`.
 bool serve_request(Connection& connection, const Handler& handler, const ServerOptions& options,
-                   const std::stop_token& stop, bool allows_keep_alive);
+                   const std::stop_token& stop, bool allows_keep_alive, std::atomic<int64_t>& free_body_bytes);
 
 }  // namespace fta::http

@@ -93,10 +93,10 @@ class ThreadedServer final : public Server {
       };
       ServerOptions options = options_;
       options.idle_timeout_s = options.head_timeout_s;
-      serve_request(connection, refuse_request, options, stop, false);
+      serve_request(connection, refuse_request, options, stop, false, free_body_bytes_);
       return;
     }
-    while (serve_request(connection, handler_, options_, stop, true)) continue;
+    while (serve_request(connection, handler_, options_, stop, true, free_body_bytes_)) continue;
   }
 
   const ServerOptions options_;
@@ -104,6 +104,7 @@ class ThreadedServer final : public Server {
   const std::unique_ptr<Socket> listener_;
   const TlsContext tls_context_;
   const int port_;
+  mutable std::atomic<int64_t> free_body_bytes_ = static_cast<int64_t>(options_.max_buffered_body_bytes);
   mutable std::mutex mutex_;
   std::condition_variable thread_finished_;
   std::list<std::jthread> running_threads_;

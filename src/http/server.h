@@ -43,7 +43,7 @@ class Exchange {
   virtual Result<size_t> read_some(std::span<char> buffer) = 0;
   // Fills `buffer`, or less at the end of the body.
   Result<size_t> read(std::span<char> buffer);
-  // Returns the remaining body, or too_large.
+  // Returns the remaining body. Errors: too_large; unavailable beyond ServerOptions::max_buffered_body_bytes.
   Result<std::string> read_body(size_t max_bytes = kMaxJsonBodyBytes);
   template <class T = json::value>
   Result<T> read_json(size_t max_bytes = kMaxJsonBodyBytes) {
@@ -72,6 +72,10 @@ class Exchange {
   virtual std::stop_token get_stop_token() const = 0;
   // Replaces ServerOptions::io_timeout_s for the rest of this exchange.
   virtual void set_io_timeout(double timeout_s) = 0;
+
+ private:
+  // Counts `byte_count` more bytes of read_body until the exchange ends.
+  virtual Status charge_buffered_bytes(size_t byte_count) = 0;
 };
 
 // A returned error becomes a problem response. If the response has begun, an error (or a return short of
@@ -100,9 +104,11 @@ struct ServerOptions {
   std::string listen_address = "127.0.0.1";
   int port = 0;  // 0 selects a free port.
   int max_connections = 8192;
-  double idle_timeout_s = 60;        // Between requests.
-  double head_timeout_s = 10;        // For a TLS handshake, and from the first to the last byte of a request head.
-  double io_timeout_s = 60;          // Without progress in a body.
+  double idle_timeout_s = 60;  // Between requests.
+  double head_timeout_s = 10;  // For a TLS handshake, and from the first to the last byte of a request head.
+  double io_timeout_s = 60;    // Without progress in a body.
+  // Of the bodies that read_body has returned to running handlers, less the first 64 KiB of each.
+  size_t max_buffered_body_bytes = 4 * kMaxJsonBodyBytes;
   std::string tls_certificate_file;  // PEM. Empty for plain HTTP.
   std::string tls_key_file;
   bool allow_plaintext = false;  // Permits plain HTTP on an address other than loopback.

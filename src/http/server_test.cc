@@ -57,6 +57,30 @@ TEST_F(ServerTest, LimitsBodySize) {
   EXPECT_THAT(send_raw_request(chunked + "3\r\nabc\r\n0\r\n\r\n"), EndsWith("\r\n\r\nabc"));
 }
 
+TEST_F(ServerTest, LimitsTheTotalOfBufferedBodies) {
+  std::atomic<bool> is_holding = false;
+  router.add_route("PUT", "/hold", [&](Exchange& exchange) -> Status {
+    const std::string body = FTA_TRY(exchange.read_body());
+    is_holding = true;
+    wait_until([&] { return !is_holding; });
+    return exchange.respond({});
+  });
+  restart_server({.max_buffered_body_bytes = 1'000'000});
+  const auto send_body = [&](const char* target, size_t size) {
+    return send_raw_request(fmt::format("{} HTTP/1.1\r\nContent-Length: {}\r\n\r\n", target, size) +
+                            std::string(size, 'x'))
+        .substr(0, 12);
+  };
+  std::jthread holder([&] { EXPECT_EQ(send_body("PUT /hold", 1'000'000), "HTTP/1.1 200"); });
+  ASSERT_TRUE(wait_until([&] { return is_holding.load(); }));
+  EXPECT_EQ(send_body("POST /echo", 200'000), "HTTP/1.1 503");
+  EXPECT_EQ(send_body("POST /echo", 1000), "HTTP/1.1 200");
+  is_holding = false;
+  holder.join();
+  EXPECT_TRUE(wait_until([&] { return send_body("POST /echo", 1'000'000) == "HTTP/1.1 200"; }));
+  server.reset();
+}
+
 TEST_F(ServerTest, ReportsTruncatedBodies) {
   for (const std::string rest : {"Content-Length: 5\r\n\r\nab", "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n"}) {
     EXPECT_THAT(send_raw_request("PUT /echo HTTP/1.1\r\n" + rest), StartsWith("HTTP/1.1 504 "));
