@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/clock.h"
+#include "common/fault_point.h"
 #include "common/random.h"
 
 namespace fta::catalog {
@@ -73,7 +74,8 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
                              generate_random_id()};
   self->registration_ = FTA_TRY(wait_for_catalog([&] { return self->catalog_->call(request); }));
   self->ids_ = std::make_unique<IdGenerator>(self->incarnation());
-  FTA_TRY(wait_for_catalog([&] { return self->refresh_nodes(); }));
+  const double wait_s = config.settings.catalog_wait_s;
+  FTA_TRY(wait_for_catalog([&] { return self->refresh_nodes(wait_s); }));
   self->save_position();
   spdlog::info("joined cluster {} with node_id={} incarnation={}", config.cluster_id, self->node_id(),
                self->incarnation());
@@ -86,7 +88,8 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->send_heartbeat(); }));
   self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->save_position(); }));
   self->threads_.push_back(run_periodically(list_interval_s, [=](const auto&) {
-    if (const Status status = membership->refresh_nodes(); !status)
+    FTA_FAULT_POINT("membership.before_refresh");
+    if (const Status status = membership->refresh_nodes(wait_s); !status)
       spdlog::warn("keeping the old node list: {}", status.error().message);
   }));
   return self;
@@ -120,8 +123,15 @@ void Membership::save_position() {
     spdlog::error("cannot save the catalog position: {}", status.error().message);
 }
 
-Status Membership::refresh_nodes() {
-  auto nodes = std::make_shared<const NodeList>(FTA_TRY(catalog_->call(ListNodes{})));
+Status Membership::refresh_nodes(double timeout_s) {
+  const double called_at_s = get_monotonic_s();
+  // ThreadSanitizer does not intercept the wait on the steady clock.
+  const std::unique_lock refresh_lock(refresh_mutex_, std::chrono::system_clock::now() + Seconds(timeout_s));
+  if (!refresh_lock) return make_error(ErrorCode::unavailable, "the catalog has not listed the nodes yet");
+  if (refresh_started_at_s_ > called_at_s) return {};
+  const double started_at_s = get_monotonic_s();
+  auto nodes = std::make_shared<const NodeList>(FTA_TRY(catalog_->call(ListNodes{}, timeout_s)));
+  refresh_started_at_s_ = started_at_s;
   const std::lock_guard lock(nodes_mutex_);
   nodes_ = std::move(nodes);
   return {};

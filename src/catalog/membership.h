@@ -30,6 +30,9 @@ class Membership {
   // All nodes, as of about one heartbeat interval ago. A hint for placement and routing, never for safety.
   std::shared_ptr<const NodeList> get_nodes() const;
 
+  // Makes get_nodes at least as recent as this call. Concurrent calls share one catalog call.
+  Status refresh_nodes(double timeout_s);
+
   // `reporter` fills in each heartbeat's report, on the heartbeat thread; it must not block. Pass nullptr before
   // destroying what it refers to. The first report is sent by this call, so a node that is ready has reported.
   void set_reporter(std::function<void(NodeReport&)> reporter);
@@ -41,7 +44,6 @@ class Membership {
   Membership() = default;
   void send_heartbeat();
   void save_position();
-  Status refresh_nodes();
 
   std::string cluster_id_;
   std::string node_name_;
@@ -54,6 +56,8 @@ class Membership {
   std::mutex send_mutex_;  // Keeps an older report from overwriting a newer one.
   std::mutex reporter_mutex_;
   std::function<void(NodeReport&)> reporter_;
+  std::timed_mutex refresh_mutex_;
+  double refresh_started_at_s_ = 0;  // Of the last one that succeeded.
   mutable std::mutex nodes_mutex_;
   std::shared_ptr<const NodeList> nodes_;
   std::vector<std::jthread> threads_;

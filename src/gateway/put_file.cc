@@ -11,6 +11,7 @@
 namespace fta::gateway {
 namespace {
 
+constexpr double kRefreshTimeoutS = 2;
 constexpr int64_t kTransferBytes = 256 << 10;
 
 // One attempt to store a file. `commit_` collects the commit's arguments as they become known.
@@ -31,6 +32,11 @@ class FileStorer {
     if (request_.size == 0) return commit_empty_file();
     FTA_TRY(check_size(request_.size.value_or(0)));
     auto upload = gateway_.buffer.open_upload(request_.size);
+    // The list of nodes lags, so a refusal for lack of nodes needs a current one.
+    if (!upload && upload.error().code == ErrorCode::too_few_nodes &&
+        gateway_.context.membership.refresh_nodes(kRefreshTimeoutS)) {
+      upload = gateway_.buffer.open_upload(request_.size);
+    }
     if (!upload) {
       // A repeat gets its first outcome, and a conflict its own error, whatever the state of the buffer.
       const catalog::UploadOutcome outcome = FTA_TRY(gateway_.catalog().call(make_begin_operation()));

@@ -196,6 +196,19 @@ def test_put_without_a_second_node_is_507(cluster):
     wait_until(is_refused_for_placement)
 
 
+def test_put_is_accepted_as_soon_as_a_second_node_is_healthy(cluster):
+    cluster.kill("buffer-1", "buffer-2")
+    wait_until(lambda: cluster.query_catalog("SELECT count(*) FROM nodes WHERE role = 'buffer' AND is_alive") == [(1,)])
+    cluster.kill("buffer-0")  # Its next list of nodes is then certain to lack the others.
+    cluster.start("buffer-0")
+    cluster.wait_until_healthy("buffer-0")
+    with cluster.arm_fault_point("membership.before_refresh", "pause", node_names=["buffer-0"]) as point:
+        point.wait_until_reached()
+        cluster.start("buffer-1")
+        cluster.wait_until_healthy("buffer-1")
+        cluster.write_file("/file", b"content", endpoint=0)
+
+
 @pytest.mark.settings(catalog_members=1, catalog_wait_s=2)
 def test_put_during_a_catalog_outage_is_504_and_is_aborted_afterwards(cluster):
     with concurrent.futures.ThreadPoolExecutor() as executor:
