@@ -61,7 +61,14 @@ Status Repairer::copy_replica(ReplicaId replica_id) {
   if (!info) return {};
   const Result<catalog::Entry> entry = context_.catalog().call(catalog::LookUpEntry{.file_id = info->key.file_id});
   if (!entry) return entry.error().code == ErrorCode::not_found ? Status() : tl::unexpected(entry.error());
-  if (entry->replicas.size() > 1) return {};  // Another copy, or a node's return, has overtaken the notice.
+  // Another copy, or a node's return, can have overtaken the notice.
+  const auto node_list = context_.membership.get_nodes();
+  for (const catalog::NodeInfo& node : node_list->nodes) {
+    if (entry->replicas.size() > 1 && node.failure_domain != context_.node.failure_domain &&
+        std::ranges::count(entry->replicas, node.node_id, &catalog::ReplicaLocation::node_id) > 0) {
+      return {};
+    }
+  }
   const FileRecord file{entry->file_id, entry->size, entry->adler32};
   const auto reader = FTA_TRY(client_.open_reader(file, {{replica_id, context_.membership.node_id()}}, 0, file.size));
   const auto writer = FTA_TRY(client_.open_writer(file, info->space_class, context_.node.failure_domain));

@@ -58,6 +58,7 @@ Status StateFollower::poll_notices() {
   poll.limit = static_cast<int>(std::min<size_t>(poll.limit, kMaxDeferredCount - deferred_notices_.size()));
   const std::vector<catalog::ReplicaNotice> notices = FTA_TRY(context_.catalog().call(poll));
   confirmed_notice_ids_.clear();
+  FTA_TRY(report_absent_replicas(notices));
   for (const catalog::ReplicaNotice& notice : notices) {
     if (apply_state(notice.replica_id, notice.state, notice.needs_copy) && notice.state == ReplicaState::removed) {
       deferred_notices_.emplace(notice.notice_id, notice.replica_id);
@@ -70,6 +71,18 @@ Status StateFollower::poll_notices() {
   } else if (poll.limit > 0) {
     local_.poll_trigger.request_poll();
   }
+  return {};
+}
+
+// An abandoned attempt of PublishReplica can commit after its replica has been removed, and record it again.
+Status StateFollower::report_absent_replicas(const std::vector<catalog::ReplicaNotice>& notices) {
+  catalog::ReportLostReplicas report{context_.membership.incarnation()};
+  for (const catalog::ReplicaNotice& notice : notices) {
+    if (notice.state == ReplicaState::removed || notice.state == ReplicaState::unknown) continue;
+    const std::optional<ReplicaInfo> info = local_.table.find(notice.replica_id);
+    if (!info || info->state == ReplicaState::removed) report.replicas.push_back({notice.replica_id, notice.file_id});
+  }
+  if (!report.replicas.empty()) FTA_TRY(context_.catalog().call(report));
   return {};
 }
 

@@ -17,6 +17,7 @@ class StateFollower {
  private:
   void follow_catalog(const std::stop_token& stop);
   Status poll_notices();
+  Status report_absent_replicas(const std::vector<catalog::ReplicaNotice>& notices);
   Status evict_replicas();
   Status abort_stale_uploads();
   // Returns false if the replica is absent.

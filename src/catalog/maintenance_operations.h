@@ -19,9 +19,10 @@ struct MaintenanceStep {
 // sweep_repacks    turns the segments of a repacking tape, and damaged segments, into jobs
 // reclaim_tapes    makes unmounted tapes with no live segment scratch
 // expire_pins      drops pins whose lifetime has passed
-// resume_deferred  queues deferred archive jobs again
+// grant_pins       completes the stage requests of files on disk that waited for pin budget
+// resume_deferred  queues deferred archive jobs again, and ends a tape's retry delay after a backward clock jump
 BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, reclaim_tapes, expire_pins,
-                        resume_deferred)
+                        grant_pins, resume_deferred)
 
 // Removes old request outcomes, finished stage requests, aborted uploads and delete log entries.
 struct ExpireRecords {

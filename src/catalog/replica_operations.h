@@ -29,11 +29,12 @@ struct ReplicaKey {
 struct ReplicaNotice {
   int64_t notice_id = 0;
   ReplicaId replica_id;
+  FileId file_id;
   ReplicaState state = ReplicaState::ingest;  // At the time of the poll.
-  // True if this is the only live replica of a file that needs two. Copy it to another failure domain, and keep trying
-  // until that succeeds or a later notice says otherwise.
+  // True if the file needs replicas in two failure domains, and has live ones only in this node's. Copy it to another,
+  // and keep trying until that succeeds or a later notice says otherwise.
   bool needs_copy = false;
-  FTA_FIELDS(ReplicaNotice, notice_id, replica_id, state, needs_copy)
+  FTA_FIELDS(ReplicaNotice, notice_id, replica_id, file_id, state, needs_copy)
 };
 
 // Deletes the confirmed notices and returns the oldest others. Every change of a replica's state after its upload
@@ -49,8 +50,9 @@ struct PollReplicaNotices {
 };
 
 // Returns the state of replicas found on this node's disk, in order, and first aborts their uploads if
-// `aborts_uploads`. A `removed` answer is final, provided that the upload was registered before the replica was
-// completed and that this incarnation has no PublishReplica pending for it.
+// `aborts_uploads`; that also records an unrecorded replica if it is the last readable copy of a live file. A `removed`
+// answer is final, provided that the upload was registered before the replica was completed and that this incarnation
+// has no PublishReplica pending for it.
 struct ResolveReplicas {
   FTA_OPERATION(resolve_replicas, bulk, std::vector<ReplicaState>)
   Incarnation incarnation;

@@ -13,9 +13,10 @@ namespace fta::catalog {
 struct StageTarget {
   std::string path;
   std::string requested_path;  // The client's spelling, which polls echo. Empty if it equals `path`.
+  std::optional<std::vector<std::string>> other_spellings;  // Polls echo each as an entry of its own.
   double pin_lifetime_s = 0;
   std::string error;  // If set, the file fails at once with this message, and `path` only has to be unique.
-  FTA_FIELDS(StageTarget, path, requested_path, pin_lifetime_s, error)
+  FTA_FIELDS(StageTarget, path, requested_path, other_spellings, pin_lifetime_s, error)
 };
 
 // Creates the request if necessary, and adds the files that it does not have yet; submit a large request in parts.
@@ -37,7 +38,8 @@ struct StageFile {
   StageState state = StageState::submitted;
   std::optional<double> finished_at_s;
   std::string error;
-  FTA_FIELDS(StageFile, path, state, finished_at_s, error)
+  std::vector<std::string> other_spellings;
+  FTA_FIELDS(StageFile, path, state, finished_at_s, error, other_spellings)
 };
 
 struct StagePage {

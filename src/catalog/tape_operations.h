@@ -140,7 +140,8 @@ struct ArchiveClaim {
 
 // Claims jobs of one dataset, oldest first: `preferred_dataset_id` if it has any and no job in the queue has waited
 // longer than max_bypass_s, otherwise the dataset of the oldest job. Continues with further datasets while the claim
-// is under min_bytes. The first job is claimed even if it exceeds max_bytes.
+// is under min_bytes. The first job is claimed even if it exceeds max_bytes. A job that exceeds the whole tape is
+// deferred.
 struct ClaimArchiveJobs {
   FTA_OPERATION(claim_archive_jobs, batched, ArchiveClaim)
   MountId mount_id;
@@ -157,7 +158,8 @@ struct ClaimArchiveJobs {
              max_bytes, tape_free_bytes, framing_bytes, framing_ratio)
 };
 
-// Returns a claimed job whose source could not be read; it is queued again after retry_delay_s.
+// Returns a claimed job whose source could not be read; it is queued again after retry_delay_s, which must not
+// exceed 60.
 struct DeferArchiveJob {
   FTA_OPERATION(defer_archive_job, batched, Empty)
   MountId mount_id;

@@ -64,6 +64,25 @@ Result<catalog::StageTarget> make_stage_target(const Call& call, RequestedFile f
   return target;
 }
 
+// Sorts `targets`, and leaves one for each path, with all its spellings and its longest pin lifetime.
+void merge_repeats(std::vector<catalog::StageTarget>& targets) {
+  std::ranges::sort(targets, {}, [](const auto& target) { return std::tie(target.path, target.requested_path); });
+  size_t last_index = 0;
+  for (size_t index = 1; index < targets.size(); ++index) {
+    catalog::StageTarget& merged = targets[last_index];
+    catalog::StageTarget& target = targets[index];
+    if (target.path != merged.path) {
+      if (++last_index != index) targets[last_index] = std::move(target);
+      continue;
+    }
+    merged.pin_lifetime_s = std::max(merged.pin_lifetime_s, target.pin_lifetime_s);
+    auto& spellings = merged.other_spellings;
+    if (target.requested_path == (spellings ? spellings->back() : merged.requested_path)) continue;
+    (spellings ? *spellings : spellings.emplace()).push_back(std::move(target.requested_path));
+  }
+  targets.resize(last_index + 1);
+}
+
 // Returns the targets in path order without repeats, so that concurrent parts share no file and few directories.
 Result<std::vector<catalog::StageTarget>> read_stage_targets(const Call& call) {
   StageBody body = FTA_TRY(call.exchange.read_json<StageBody>());
@@ -84,9 +103,7 @@ Result<std::vector<catalog::StageTarget>> read_stage_targets(const Call& call) {
     const auto code = first.path.starts_with('/') ? ErrorCode::permission_denied : ErrorCode::invalid_argument;
     return make_error(code, "files[0]: {}", first.error);
   }
-  std::ranges::sort(targets, {}, &catalog::StageTarget::path);
-  const auto has_same_path = [](const auto& left, const auto& right) { return left.path == right.path; };
-  targets.erase(std::unique(targets.begin(), targets.end(), has_same_path), targets.end());
+  merge_repeats(targets);
   return targets;
 }
 
@@ -104,7 +121,12 @@ std::string format_stage_file(const catalog::StageFile& file, int64_t started_at
   }
   // For gfal2, any "error" member means failure.
   if (file.state == catalog::StageState::failed) object["error"] = file.error;
-  return json::serialize(object);
+  std::string entries = json::serialize(object);
+  for (const std::string& spelling : file.other_spellings) {
+    object["path"] = spelling;
+    entries += "," + json::serialize(object);
+  }
+  return entries;
 }
 
 // Lets a client that evicts a file and then looks it up see the result. A reader or another user's pin can delay the

@@ -22,7 +22,7 @@ constexpr Task kTasks[] = {
     {MaintenanceFunction::purge_deleted, 0.1, 1000},   {MaintenanceFunction::purge_deleted, 1, 1000},
     {MaintenanceFunction::sweep_repairs, 0.2, 200},    {MaintenanceFunction::sweep_repacks, 0.2, 200},
     {MaintenanceFunction::reclaim_tapes, 0.25, 0},     {MaintenanceFunction::expire_pins, 0.5, 1000},
-    {MaintenanceFunction::resume_deferred, 0.5, 1000},
+    {MaintenanceFunction::resume_deferred, 0.5, 1000}, {MaintenanceFunction::grant_pins, 0.2, 200},
 };
 
 // Repeats `step` while it finds work, and then every `interval_s`.

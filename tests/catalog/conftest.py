@@ -146,8 +146,13 @@ class Catalog(Session):
         page = self.require("get_stage_request", request_id=request_id, user="user", limit=100)
         return {file["path"]: file["state"] for file in page["files"]}
 
+    def set_pin_limit(self, limit_bytes):
+        self.require("send_heartbeat", **self.buffers[0], report={"buffer": {"recall_limit_bytes": limit_bytes}})
+        self.require("get_scheduler_view", term=self.term, last_tick=0)
+
     def maintain(self):
-        for function in ("purge_deleted", "sweep_repairs", "sweep_repacks", "reclaim_tapes", "expire_pins"):
+        for function in ("purge_deleted", "sweep_repairs", "sweep_repacks", "reclaim_tapes", "expire_pins",
+                         "grant_pins"):
             while self.require(function, term=self.term, limit=2)["item_count"]:
                 pass
 

@@ -55,14 +55,6 @@ def test_cancel_removes_the_job_and_checks_owner_and_paths(catalog):
     assert catalog.call("get_stage_request", **request)["error_code"] == "not_found"
 
 
-def test_pins_beyond_the_budget_wait(catalog):
-    catalog.put("/f")
-    catalog.put("/g")
-    catalog.archive()
-    catalog.query("UPDATE scheduler_state SET pin_budget_bytes = 100")
-    assert sorted(catalog.get_stage_states(catalog.stage("/f", "/g")).values()) == ["completed", "submitted"]
-
-
 def test_deleted_tree_is_purged_and_its_tapes_are_reclaimed(catalog):
     file_ids = [catalog.put(f"/a/{index % 2}/f{index}") for index in range(20)]
     catalog.archive()

@@ -44,6 +44,15 @@ def test_pin_that_waited_for_an_eviction_queues_a_recall(catalog):
     assert catalog.get_stage_states(stage["request_id"]) == {"/f": "submitted"}
 
 
+def test_pin_that_waited_for_another_sees_the_budget_that_is_left(catalog):
+    catalog.put("/f")
+    catalog.put("/g")
+    catalog.set_pin_limit(100)
+    stage = catalog.build_stage("/g")
+    run_overlapping(catalog, ("stage_files", catalog.build_stage("/f")), ("stage_files", stage))
+    assert catalog.get_stage_states(stage["request_id"]) == {"/g": "submitted"}
+
+
 def test_commit_that_waited_for_the_cleanup_fails(catalog):
     upload = catalog.begin_upload("/f")
     _, outcome = run_overlapping(catalog, ("abort_upload", upload), ("commit_upload", upload))

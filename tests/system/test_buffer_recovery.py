@@ -269,3 +269,33 @@ def test_archived_files_are_free_space(cluster):
     assert cluster.recall(list(contents)) == contents
     assert cluster.put("/oversized", bytes(10_000_001)).status_code == 413
     cluster.check_audit()
+
+
+def test_late_duplicate_of_a_publish_leaves_no_record_without_data(cluster):
+    content = os.urandom(FILE_BYTES)
+    cluster.write_file("/file", content)
+    cluster.wait_until_archived(["/file"])
+    [(duplicate,)] = cluster.query_catalog(
+        "SELECT jsonb_build_array(to_jsonb(published))::text FROM (SELECT incarnation, replica_id, file_id, size, "
+        "adler32 FROM replicas JOIN nodes USING (node_id) JOIN files USING (file_id) LIMIT 1) published")
+    cluster.evict(["/file"])
+    cluster.query_catalog("SELECT fta.execute_batch('publish_replica', %s, true)", duplicate)
+    cluster.wait_for_locality(["/file"], ["TAPE"], timeout_s=20)
+    assert cluster.recall(["/file"]) == {"/file": content}
+
+
+def test_disks_that_return_after_a_start_without_them_lose_nothing(undrained_cluster, tmp_path):
+    cluster = undrained_cluster
+    contents = write_files(cluster, "/unmounted", 6)
+    names = cluster.get_node_names("buffer")
+    cluster.kill(*names)
+    for name in names:
+        shutil.move(cluster.get_data_directory(name), tmp_path / name)
+    cluster.up()
+    cluster.wait_for_locality(list(contents), ["LOST"])
+    for name in names:
+        restart_with_disk(cluster, name, tmp_path / name)
+    wait_for_two_replicas(cluster, len(contents))
+    check_contents(cluster, contents)
+    cluster.run_fta("drive", "up", "--all")
+    cluster.wait_until_archived(list(contents))

@@ -58,7 +58,7 @@ def test_each_entry_gets_its_own_answer_under_its_own_spelling(shared_cluster, d
         write_archived_file(shared_cluster, f"{directory}/{name}")
     shared_cluster.write_file(f"{directory}/empty", b"")
     shared_cluster.write_file(f"{directory}-other/file", b"x")
-    valid_paths = [f"{directory}/{name}" for name in ("/a%20b", "100%", "a%2520b", "a+b")]
+    valid_paths = [f"{directory}/{name}" for name in ("/a%20b", "a b", "a%20b", "100%", "a%2520b", "a+b")]
     invalid_paths = [directory, f"{directory}/missing", f"{directory}/../x", "relative", f"{directory}-other/file"]
     paths = valid_paths + invalid_paths + [f"{directory}/empty"]
     token = shared_cluster.create_token("analyst", f"storage.stage:{directory}")

@@ -130,9 +130,9 @@ BEGIN
 END $$;
 
 -- Creates and removes the jobs, pins and notices that the file's state calls for. Repack, repair and recall are all
--- this one rule, so it is safe to call at any time. may_pin overrides the pin budget, which keeps pins on files that
--- are already on disk out of the other classes' floors.
-CREATE FUNCTION reconcile_file(id bigint, may_pin boolean DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
+-- this one rule, so it is safe to call at any time. Without may_pin, requests for an unpinned file on disk are left to
+-- grant_pins.
+CREATE FUNCTION reconcile_file(id bigint, may_pin boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   file files;
   pool_ids int[];
@@ -153,12 +153,12 @@ BEGIN
     IF cardinality(settled_copy_numbers) < cardinality(pool_ids) THEN
       PERFORM queue_archive_jobs(file, pool_ids, settled_copy_numbers);
     END IF;
-    needs_recall := is_waiting;
-    IF is_waiting AND (coalesce(may_pin, (SELECT pin_budget_bytes > 0 FROM scheduler_state), true) OR is_pinned(id)) THEN
+    IF is_waiting AND (may_pin OR is_pinned(id)) THEN
       UPDATE stage_files SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = get_time() + pin_lifetime_s
       WHERE file_id = id AND state = 'submitted';
       UPDATE replicas SET is_eviction_requested = false WHERE file_id = id AND is_eviction_requested;
-      needs_recall := false;
+    ELSIF is_waiting THEN
+      INSERT INTO pin_waiters SELECT user_name, id, file.size FROM stage_files WHERE file_id = id ON CONFLICT DO NOTHING;
     END IF;
   ELSE
     needs_recall := is_waiting IS NOT NULL OR cardinality(settled_copy_numbers) < cardinality(pool_ids);
@@ -168,7 +168,7 @@ BEGIN
     DELETE FROM recall_jobs WHERE file_id = id;
   ELSIF NOT queue_recall(file) AND is_on_disk IS NULL THEN
     PERFORM fail_stage_files(ARRAY[id], 'the file is lost: it has no replica and no tape copy');
-    DELETE FROM archive_jobs WHERE file_id = id;
+    DELETE FROM archive_jobs WHERE file_id = id AND mount_id + 0 IS NULL;  -- A mount may have read its job's data already.
   END IF;
   IF is_on_disk IS NOT NULL THEN PERFORM notify_replicas(ARRAY[id]); END IF;
 END $$;

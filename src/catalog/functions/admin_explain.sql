@@ -65,6 +65,9 @@ BEGIN
       SELECT format('%s copy %s', CASE WHEN is_repack THEN 'rewrite' ELSE 'archive' END, copy_number) job, created_at_s,
              explain_archive_job(archive_jobs) reason
       FROM archive_jobs WHERE file_id = id
-      UNION ALL SELECT 'recall', created_at_s, explain_recall_job(recall_jobs) FROM recall_jobs WHERE file_id = id) jobs
+      UNION ALL SELECT 'recall', created_at_s, explain_recall_job(recall_jobs) FROM recall_jobs WHERE file_id = id
+      UNION ALL SELECT 'pin', (SELECT created_at_s FROM stage_requests WHERE request_id = stage_files.request_id), describe_wait(
+        'no_pin_budget', 'it is on disk, but pins fill the recall share, or the share of %s; release files that have been read', user_name)
+      FROM stage_files WHERE file_id = id AND state = 'submitted' AND get_replica_locations(id) <> '[]') jobs
     ORDER BY job));
 END $$;

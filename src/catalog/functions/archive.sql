@@ -1,10 +1,20 @@
 -- The operations of tape_operations.h that a write mount uses.
 
+-- The path for a segment's header, or null if the file is deleted. Moving a directory can take the paths below it beyond
+-- the limits of common/path.h, for which the largest file leaves no room on a tape.
+CREATE FUNCTION get_header_path(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE path text := get_path(id);
+BEGIN
+  RETURN CASE WHEN octet_length(path) > 4096 OR split_part(path, '/', 66) <> ''
+              THEN format('/long-paths/%s/%s', id, get_base_name(path)) ELSE path END;
+END $$;
+
 CREATE FUNCTION claim_archive_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET enable_sort = off AS $$
 DECLARE
   mount mounts := lock_mount(request);
   claim bigint := request->>'claim_id';
   pool int := (SELECT pool_id FROM tapes WHERE tape_id = mount.tape_id);
+  blank_bytes bigint := (SELECT capacity_bytes - 100 FROM tapes WHERE tape_id = mount.tape_id);  -- Less the label.
   dataset bigint := request->>'preferred_dataset_id';
   max_file_count int := request->>'max_file_count';
   max_bytes bigint := request->>'max_bytes';
@@ -18,6 +28,7 @@ DECLARE
   oldest archive_jobs;
   job archive_jobs;
   path text;
+  job_bytes float8;
 BEGIN
   IF mount.mount_id IS NULL THEN RETURN fail_fenced('mount'); END IF;
   -- A repeat waits for the first attempt, and then only returns its jobs.
@@ -37,14 +48,18 @@ BEGIN
             AND retry_at_s IS NULL
       ORDER BY created_at_s + 0 LIMIT 1 FOR UPDATE SKIP LOCKED;
       EXIT WHEN NOT FOUND;
-      path := get_path(job.file_id);
+      path := get_header_path(job.file_id);
+      job_bytes := job.size * (1 + framing_ratio) + framing_bytes + 2 * octet_length(path);
       IF path IS NULL THEN
         DELETE FROM archive_jobs WHERE file_id = job.file_id AND copy_number = job.copy_number;
         claimed_count := claimed_count + 1;  -- Bounds the transaction while a large delete is being purged.
+      ELSIF job_bytes > free_bytes AND job_bytes > blank_bytes THEN  -- It needs a larger tape, and must block no other job.
+        UPDATE archive_jobs SET retry_at_s = get_time() + 10 WHERE file_id = job.file_id AND copy_number = job.copy_number;
+        claimed_count := claimed_count + 1;
       ELSE
         is_complete := claimed_bytes > 0 AND claimed_bytes + job.size > max_bytes;
         EXIT WHEN is_complete;
-        free_bytes := free_bytes - job.size * (1 + framing_ratio) - framing_bytes - 2 * octet_length(path);
+        free_bytes := free_bytes - job_bytes;
         is_tape_full := free_bytes < 0;
         IF NOT is_tape_full THEN
           UPDATE archive_jobs SET mount_id = mount.mount_id, claim_id = claim
@@ -60,7 +75,7 @@ BEGIN
     dataset := NULL;
   END LOOP;
   RETURN jsonb_build_object('is_tape_full', is_tape_full, 'jobs', ARRAY(
-    SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'path', get_path(file_id), 'size', size,
+    SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'path', get_header_path(file_id), 'size', size,
                               'adler32', (SELECT adler32 FROM files WHERE file_id = claimed.file_id),
                               'dataset_id', dataset_id, 'attempt_count', attempt_count,
                               'replicas', get_replica_locations(file_id))
@@ -69,13 +84,17 @@ BEGIN
 END $$;
 
 CREATE FUNCTION defer_archive_job(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE mount mounts := lock_mount(request);
+DECLARE
+  mount mounts := lock_mount(request);
+  id bigint := request->>'file_id';
+  unreadable_ids bigint[];
 BEGIN
   IF mount.mount_id IS NULL THEN RETURN fail_fenced('mount'); END IF;
+  IF NOT EXISTS (SELECT FROM replicas WHERE file_id = id) THEN unreadable_ids := lock_files(ARRAY[id]); END IF;
   UPDATE archive_jobs SET mount_id = NULL, claim_id = NULL, attempt_count = attempt_count + 1,
                           retry_at_s = get_time() + (request->'retry_delay_s')::float8
-  WHERE file_id = (request->>'file_id')::bigint AND copy_number = (request->>'copy_number')::smallint
-        AND mount_id + 0 = mount.mount_id;
+  WHERE file_id = id AND copy_number = (request->>'copy_number')::smallint AND mount_id + 0 = mount.mount_id;
+  PERFORM reconcile_files(unreadable_ids);  -- Drops the job if the file is lost.
   RETURN '{}';
 END $$;
 
@@ -111,7 +130,8 @@ BEGIN
   IF NOT file.is_archived AND (SELECT count(*) FROM segments WHERE file_id = id) = cardinality(get_pool_ids(file)) THEN
     UPDATE files SET is_archived = true WHERE file_id = id RETURNING * INTO file;
   END IF;
-  IF EXISTS (SELECT FROM recall_jobs WHERE file_id = id) OR EXISTS (SELECT FROM stage_files WHERE file_id = id) THEN
+  IF EXISTS (SELECT FROM recall_jobs WHERE file_id = id) OR EXISTS (SELECT FROM stage_files WHERE file_id = id)
+     OR (NOT file.is_archived AND get_replica_locations(id) = '[]') THEN
     PERFORM reconcile_file(id);
   ELSIF file.is_archived THEN
     PERFORM notify_replicas(ARRAY[id]);

@@ -51,7 +51,9 @@ WHERE NOT EXISTS (SELECT FROM segments WHERE (file_id, tape_id, position) = (job
 UNION ALL
 SELECT 'stuck_stage_request', request_id::text, path || ' is waiting, and has no recall job'
 FROM stage_files waiting JOIN files USING (file_id) LEFT JOIN recall_jobs job USING (file_id)
-WHERE CASE WHEN state = 'submitted' AND is_archived AND job.file_id IS NULL THEN get_path(waiting.file_id) IS NOT NULL END
+WHERE CASE WHEN state = 'submitted' AND is_archived AND job.file_id IS NULL
+                AND (waiting.user_name, file_id) NOT IN (SELECT user_name, file_id FROM pin_waiters)
+           THEN get_path(waiting.file_id) IS NOT NULL END
 UNION ALL
 SELECT 'queue_totals', queue, format('the summaries count %s; the table has %s', summarized, actual)
 FROM (SELECT queue, actual, (SELECT coalesce(sum(job_count), 0) FROM queue_totals WHERE kind LIKE '%' || queue) summarized

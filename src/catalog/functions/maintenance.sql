@@ -140,16 +140,18 @@ BEGIN
   RETURN count_items(cardinality(file_ids));
 END $$;
 
--- A delay of over an hour can only come from a clock that jumped back.
+-- A tape's failure in the future, or a job's delay of over a minute, comes from a clock that jumped back.
 CREATE FUNCTION resume_deferred(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   now_s float8 := get_time();
   resumed_count int;
 BEGIN
   IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  UPDATE tapes SET retry_at_s = NULL, failed_at_s = NULL
+  WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM tapes WHERE failed_at_s > now_s + 1 FOR UPDATE SKIP LOCKED));
   UPDATE archive_jobs SET retry_at_s = NULL
   WHERE ctid = ANY (ARRAY(SELECT ctid FROM archive_jobs
-                          WHERE retry_at_s IS NOT NULL AND retry_at_s NOT BETWEEN now_s AND now_s + 3600
+                          WHERE retry_at_s IS NOT NULL AND retry_at_s NOT BETWEEN now_s AND now_s + 61
                           LIMIT (request->>'limit')::int FOR UPDATE SKIP LOCKED));
   GET DIAGNOSTICS resumed_count = ROW_COUNT;
   RETURN count_items(resumed_count);

@@ -11,7 +11,7 @@ END $$;
 
 CREATE FUNCTION register_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  node int := lock_incarnation(request);
+  node int := (SELECT node_id FROM nodes WHERE incarnation = (request->>'incarnation')::bigint FOR UPDATE);
   drive_names text[] := to_text_array(request->'drive_names');
   library libraries;
 BEGIN
@@ -24,6 +24,10 @@ BEGIN
     FROM pools WHERE name = request->>'pool';
   END IF;
   SELECT * INTO library FROM libraries WHERE name = request->>'library';
+  -- Since the node's registration the leader may have ordered mounts for the drives of its previous configuration.
+  PERFORM remove_mounts(ARRAY(
+    SELECT mount_id FROM mounts WHERE node_id = node
+    AND (SELECT name <> ALL (drive_names) OR library_id <> library.library_id FROM drives WHERE drive_id = mounts.drive_id)));
   DELETE FROM drives WHERE node_id = node AND name <> ALL (drive_names);
   INSERT INTO drives (name, node_id, library_id) SELECT unnest(drive_names), node, library.library_id
   ON CONFLICT (name) DO UPDATE SET node_id = node, library_id = library.library_id;
@@ -103,6 +107,7 @@ BEGIN
                    tail_since_s = CASE WHEN NOT (request->'is_tail_erased')::boolean THEN tail_since_s END,
                    verified_at_s = CASE WHEN (request->'is_verified')::boolean THEN get_time() ELSE verified_at_s END,
                    retry_at_s = CASE WHEN has_failed THEN get_time() + (request->'retry_delay_s')::float8 END,
+                   failed_at_s = CASE WHEN has_failed THEN get_time() END,
                    failed_drive_id = CASE WHEN has_failed THEN mount.drive_id END
   WHERE tape_id = mount.tape_id AND mount.kind <> 'unload';
   PERFORM store_drive_status(request->'status');

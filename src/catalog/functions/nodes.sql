@@ -65,6 +65,8 @@ BEGIN
   ON CONFLICT DO NOTHING RETURNING * INTO started;
   IF FOUND THEN
     PERFORM revoke_node_work(previous);
+    -- Its replicas stop counting now, and a node that keeps restarting is never expired.
+    IF previous.role = 'buffer' THEN PERFORM start_repair(previous.node_id); END IF;
     UPDATE drives SET sequence_number = 0, loaded_tape_id = NULL, activity = 'idle', is_faulty = false
     WHERE node_id = previous.node_id;
     INSERT INTO nodes (name, role, url, failure_domain, incarnation, is_alive, is_ready)

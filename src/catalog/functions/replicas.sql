@@ -1,9 +1,11 @@
 -- See replica_operations.h.
 
--- True if the file depends on the buffer and has no live replica besides this one.
-CREATE FUNCTION needs_copy(id bigint, target_replica_id bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- True if the file depends on the buffer and has no live replica outside the failure domain of `node`.
+CREATE FUNCTION needs_copy(id bigint, node int) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE own_domain text := (SELECT failure_domain FROM nodes WHERE node_id = node);
 BEGIN
-  RETURN NOT EXISTS (SELECT FROM replicas WHERE file_id = id AND replica_id <> target_replica_id AND is_node_available(node_id))
+  RETURN NOT EXISTS (SELECT FROM replicas WHERE file_id = id AND is_node_available(node_id)
+                                                AND (SELECT failure_domain <> own_domain FROM nodes WHERE node_id = replicas.node_id))
          AND (NOT (SELECT is_archived FROM files WHERE file_id = id) OR count_healthy_copies(id) = 0);
 END $$;
 
@@ -16,8 +18,8 @@ BEGIN
   IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
   DELETE FROM replica_notices WHERE node_id = node AND notice_id = ANY (confirmed_ids);
   RETURN to_jsonb(ARRAY(
-    SELECT jsonb_build_object('notice_id', notice_id, 'replica_id', replica_id, 'state', state,
-                              'needs_copy', state IN ('ingest', 'repack') AND needs_copy(file_id, replica_id))
+    SELECT jsonb_build_object('notice_id', notice_id, 'replica_id', replica_id, 'file_id', file_id, 'state', state,
+                              'needs_copy', state IN ('ingest', 'repack') AND needs_copy(file_id, node))
     FROM (SELECT *, get_replica_state(file_id, replica_id) state FROM replica_notices
           WHERE node_id = node AND notice_id NOT IN (SELECT unnest(deferred_ids))
           ORDER BY notice_id LIMIT (request->>'limit')::int) notices));
@@ -29,10 +31,30 @@ BEGIN
                         FROM jsonb_array_elements(request->'replicas') replica));
 END $$;
 
-CREATE FUNCTION resolve_replicas(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- R7: records the unrecorded replicas of live files that have no other readable copy, as on a disk that returns after
+-- its node has run with an empty one.
+CREATE FUNCTION adopt_last_replicas(node int, file_ids bigint[], replica_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE id bigint;
 BEGIN
-  IF lock_incarnation(request) IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
-  IF (request->'aborts_uploads')::boolean THEN PERFORM abort_uploads(select_ids(request, '$.replicas[*].file_id')); END IF;
+  FOREACH id IN ARRAY lock_files(ARRAY(SELECT unnest(file_ids)
+                                       EXCEPT SELECT file_id FROM replicas WHERE file_id = ANY (file_ids) AND node_id + 0 = node)) LOOP
+    CONTINUE WHEN get_path(id) IS NULL OR count_healthy_copies(id) > 0
+                  OR EXISTS (SELECT FROM replicas WHERE file_id = id AND (node_id = node OR is_node_available(node_id)));
+    INSERT INTO replicas (file_id, replica_id, node_id) VALUES (id, replica_ids[array_position(file_ids, id)], node);
+    PERFORM reconcile_file(id);
+  END LOOP;
+END $$;
+
+CREATE FUNCTION resolve_replicas(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  node int := lock_incarnation(request);
+  file_ids bigint[] := select_ids(request, '$.replicas[*].file_id');
+BEGIN
+  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  IF (request->'aborts_uploads')::boolean THEN
+    PERFORM abort_uploads(file_ids);
+    PERFORM adopt_last_replicas(node, file_ids, select_ids(request, '$.replicas[*].replica_id'));
+  END IF;
   RETURN get_replica_states(request);
 END $$;
 
@@ -115,6 +137,9 @@ BEGIN
   WHERE file_id = ANY (file_ids) AND node_id + 0 = node AND replica_id + 0 = ANY (replica_ids)
         AND get_replica_state(file_id, replica_id) IN ('cached', 'spare', 'eviction_requested');
   INSERT INTO replica_notices (replica_id, file_id, node_id) SELECT *, node FROM unnest(replica_ids, file_ids);
+  -- A request that waited for pin budget may now need a recall.
+  PERFORM reconcile_file(id)
+  FROM unnest(ARRAY(SELECT DISTINCT file_id FROM stage_files WHERE file_id = ANY (file_ids) AND state = 'submitted')) id;
   -- A spare replica elsewhere may now be the only one.
   INSERT INTO replica_notices (replica_id, file_id, node_id)
   SELECT replica_id, file_id, node_id FROM replicas WHERE file_id = ANY (file_ids) AND node_id <> node

@@ -62,8 +62,7 @@ BEGIN
   END IF;
   UPDATE scheduler_state
   SET tick = tick + 1, ticked_at_s = get_time(), uptime_s = uptime_s + least(greatest(get_time() - ticked_at_s, 0), 1),
-      pin_budget_bytes = (SELECT nullif(sum((report#>'{buffer,recall_limit_bytes}')::bigint), 0) FROM node_reports WHERE is_alive)
-                         - (SELECT coalesce(sum(byte_count), 0) FROM queue_summaries WHERE kind = 'pin');
+      pin_limit_bytes = (SELECT nullif(sum((report#>'{buffer,recall_limit_bytes}')::bigint), 0) FROM node_reports WHERE is_alive);
   RETURN jsonb_build_object(
     'tick', state.tick + 1, 'is_snapshot', is_snapshot, 'now_s', get_time(),
     'queues', ARRAY(SELECT describe_queue(summary) FROM unnest(summaries) summary),
@@ -83,9 +82,10 @@ DECLARE
   drive drives;
   tape tapes;
 BEGIN
-  SELECT * INTO drive FROM drives WHERE drive_id = (decision->>'drive_id')::int AND (is_up OR mount_kind = 'unload');
-  PERFORM FROM nodes WHERE node_id = drive.node_id AND is_alive FOR SHARE SKIP LOCKED;
+  PERFORM FROM nodes WHERE node_id = (SELECT node_id FROM drives WHERE drive_id = (decision->>'drive_id')::int) AND is_alive
+  FOR SHARE SKIP LOCKED;
   IF NOT FOUND THEN RETURN; END IF;
+  SELECT * INTO drive FROM drives WHERE drive_id = (decision->>'drive_id')::int AND (is_up OR mount_kind = 'unload');
   SELECT * INTO tape FROM tapes WHERE tape_id = (decision->>'tape_id')::int AND library_id = drive.library_id
   FOR UPDATE SKIP LOCKED;
   IF NOT FOUND OR (tape.is_disabled AND mount_kind <> 'unload') OR (mount_kind = 'write' AND (tape.is_full OR tape.is_repacking))

@@ -23,7 +23,6 @@ END $$;
 -- request stay on the same copies.
 CREATE FUNCTION queue_staged_files(file_ids bigint[], owner text, file_count bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  pin_budget_bytes bigint := (SELECT pin_budget_bytes FROM scheduler_state);
   busy_ids bigint[] := ARRAY(SELECT file_id FROM replicas WHERE file_id = ANY (file_ids)
                              UNION SELECT file_id FROM recall_jobs WHERE file_id = ANY (file_ids)
                              UNION SELECT file_id FROM files WHERE file_id = ANY (file_ids) AND NOT is_archived);
@@ -31,12 +30,8 @@ DECLARE
   read_costs int[] := '{}';
   intact_lengths bigint[] := '{}';
   tape record;
-  file record;
 BEGIN
-  FOR file IN SELECT file_id, size FROM files WHERE file_id = ANY (busy_ids) LOOP
-    PERFORM reconcile_file(file.file_id, pin_budget_bytes > 0);
-    IF is_pinned(file.file_id) THEN pin_budget_bytes := pin_budget_bytes - file.size; END IF;
-  END LOOP;
+  IF busy_ids <> '{}' THEN PERFORM pin_within_budget(busy_ids, owner); END IF;
   FOR tape IN SELECT tape_id, intact_length FROM tapes
               WHERE tape_id = ANY (ARRAY(SELECT DISTINCT tape_id FROM segments WHERE file_id = ANY (tape_only_ids))) LOOP
     read_costs[tape.tape_id] := get_read_cost(tape.tape_id);
@@ -75,9 +70,9 @@ BEGIN
     FROM (SELECT *, (SELECT size FROM files WHERE file_id = entry_id)
           FROM ROWS FROM (jsonb_array_elements(request->'files'), unnest(entry_ids)) listed (target, entry_id) OFFSET 0) sized
   ), added AS (
-    INSERT INTO stage_files (request_id, path_key, path, user_name, file_id, size, pin_lifetime_s, state, finished_at_s, error)
-    SELECT id, md5(target->>'path')::uuid, coalesce(nullif(target->>'requested_path', ''), target->>'path'), owner,
-           CASE WHEN error IS NULL THEN entry_id END, size, (target->'pin_lifetime_s')::float8,
+    INSERT INTO stage_files (request_id, path_key, path, other_spellings, user_name, file_id, size, pin_lifetime_s, state, finished_at_s, error)
+    SELECT id, md5(target->>'path')::uuid, coalesce(nullif(target->>'requested_path', ''), target->>'path'),
+           nullif(target->'other_spellings', 'null'), owner, CASE WHEN error IS NULL THEN entry_id END, size, (target->'pin_lifetime_s')::float8,
            CASE WHEN error IS NULL THEN 'submitted' ELSE 'failed' END, CASE WHEN error IS NOT NULL THEN get_time() END, error
     FROM targets ON CONFLICT DO NOTHING RETURNING file_id
   )
@@ -95,7 +90,8 @@ BEGIN
   RETURN coalesce(check_stage_request(request), (
     SELECT jsonb_build_object(
       'created_at_s', (SELECT created_at_s FROM stage_requests WHERE request_id = id),
-      'files', jsonb_agg(jsonb_build_object('path', path, 'state', state, 'finished_at_s', finished_at_s, 'error', error)),
+      'files', jsonb_agg(jsonb_build_object('path', path, 'other_spellings', other_spellings, 'state', state,
+                                            'finished_at_s', finished_at_s, 'error', error)),
       'next_cursor', CASE WHEN count(*) = row_limit THEN (array_agg(path_key))[row_limit] END)
     FROM (SELECT * FROM stage_files WHERE request_id = id AND path_key > after_key ORDER BY path_key LIMIT row_limit) page));
 END $$;

@@ -18,7 +18,7 @@ CREATE TABLE scheduler_state (
   tick bigint NOT NULL DEFAULT 0,
   ticked_at_s float8 NOT NULL DEFAULT 0,
   uptime_s float8 NOT NULL DEFAULT 0,  -- Time with a leader. It never jumps, so it can expire idempotency keys.
-  pin_budget_bytes bigint,  -- Null until a buffer node has reported.
+  pin_limit_bytes bigint,  -- The recall share of the live nodes. Null until one has reported.
   blocked_users text[] NOT NULL DEFAULT '{}',
   expedited_tape_ids int[] NOT NULL DEFAULT '{}',
   small_request_file_count bigint NOT NULL DEFAULT 0
@@ -173,9 +173,11 @@ CREATE TABLE tapes (
   oldest_delete_at_s float8,
   tail_since_s float8,
   retry_at_s float8,
+  failed_at_s float8,
   failed_drive_id int,
   verified_at_s float8 NOT NULL DEFAULT 0
 ) WITH (fillfactor = 50);
+CREATE INDEX ON tapes (failed_at_s) WHERE failed_at_s IS NOT NULL;
 
 -- The sweep that turns a repacking tape's segments, or any tape's damaged ones, into jobs. It restarts, ever more
 -- slowly, while any remain.
@@ -283,11 +285,20 @@ CREATE TABLE stage_files (
   state text NOT NULL,
   user_name text NOT NULL,
   path text NOT NULL,
+  other_spellings jsonb,
   error text,
   PRIMARY KEY (request_id, path_key)
 );
 CREATE INDEX ON stage_files (file_id) WHERE file_id IS NOT NULL;
 CREATE INDEX ON stage_files (pin_expires_at_s) WHERE pin_expires_at_s IS NOT NULL;
+
+-- Files on disk whose stage requests wait for pin budget. A row can outlive its request; grant_pins drops it.
+CREATE TABLE pin_waiters (
+  user_name text NOT NULL,
+  file_id bigint NOT NULL,
+  size bigint NOT NULL,
+  PRIMARY KEY (user_name, file_id)
+);
 
 -- See QueueSummary in scheduler_operations.h. Writers only append deltas; the leader folds them into the summaries.
 CREATE TABLE queue_summaries (

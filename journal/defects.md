@@ -1,0 +1,23 @@
+# Defects
+
+## Found by reading the catalog and its callers
+
+Tests are in `tests/catalog/` unless a path is given.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Nodes start once without their disks. When the disks return, the only copies of unarchived files are unlinked | The empty start reported the replicas lost, and the inventory took "no record" for an order to unlink, against R7 | The inventory records a replica again if its file is live and has no other readable copy | `test_returning_disk_keeps_the_last_copy_of_a_file`; `test_disks_that_return_after_a_start_without_them_lose_nothing` in `tests/system` |
+| Both replicas are lost after a drive has read the file, and the finished tape copy is booked as dead bytes | Declaring the file lost deleted its claimed job | A claimed job stays until it is recorded, which queues a recall for the other copy, or deferred | `test_copy_that_is_being_written_survives_the_loss_of_both_replicas` |
+| Unarchived files keep one usable replica while a node restarts in a loop or hangs in its inventory | Only expiry and readiness started the repair sweep, and each restart renews the lease | Registration starts it too | `test_node_that_restarts_without_becoming_ready_has_its_files_copied` |
+| After two repairs both replicas are in one failure domain, and no copy is ordered | `needs_copy` counted replicas | It looks for one in another domain, and so does the repairer | `test_replicas_in_one_failure_domain_need_a_copy` |
+| A file is reported on disk, and every read is 503 until the node restarts | An abandoned attempt of `publish_replica` committed after the eviction, and the node ignored notices for replicas that it lacked | The node reports such a replica as lost | `test_late_duplicate_of_a_publish_leaves_no_record_without_data` in `tests/system` |
+| The first PUT after `cluster up` is sometimes 507 `too-few-nodes`, in any system test | The gateway's list of nodes is up to 0.25 s old | It refreshes the list before that refusal | `test_put_is_accepted_as_soon_as_a_second_node_is_healthy` in `tests/system` |
+| A file that exceeds the tape marks each tape full, and blocks the queue behind it | The claim stopped at the first job that did not fit | It defers a job that a blank tape of this size could not hold either | `test_file_larger_than_the_tape_blocks_no_other` |
+| After directory moves a file of the maximum size fits no tape, and `fta tape dump` cannot extract a file | The header's path exceeded the limits. Refusing the move would need a walk of the subtree | The header gets `/long-paths/FILE_ID/NAME` | `test_moves_that_lengthen_a_path_leave_the_file_archivable` |
+| A tape stays mounted for ever after its server restarts with fewer drives | The leader ordered a mount between `register_node` and `register_drives` | `register_drives` revokes the mounts of drives that it removes or moves | `test_mount_of_a_drive_that_a_restart_removes_is_revoked` |
+| A staged file on disk that waits for pin budget is read from tape | A recall job was its only way to wait | It waits in `pin_waiters` for `grant_pins` | `test_pins.py` |
+| One user pins the whole recall share with files on disk, and concurrent requests exceed it | The budget had no limit per user, and was the leader's last figure | It is computed from the exact totals, per user, under a lock for large requests | `test_one_user_cannot_pin_the_whole_share`, `test_pin_that_waited_for_another_sees_the_budget_that_is_left` |
+| After a backward clock jump a failed tape, or a deferred job, waits for the length of the jump | `retry_at_s` is wall-clock time | A failure in the future, or a job's delay of over a minute, ends the delay | `test_backward_clock_jump_ends_retry_delays` |
+| 8,192 connections could each buffer 64 MiB of JSON | The limit was per request | A total of 256 MiB, charged as bytes arrive; 503 beyond it | `ServerTest.LimitsTheTotalOfBufferedBodies` |
+| A poll lacks the entry for a second spelling of a path | Repeats were dropped by canonical path | The row keeps all spellings | `test_each_entry_gets_its_own_answer_under_its_own_spelling` in `tests/system` |
+| A token with `typ: at+jwt` has a "wrong signature" | libjwt rejects every `typ` but `JWT` | OpenSSL verifies the signature | `TokenTest.AcceptsAccessTokensOfRfc9068` |

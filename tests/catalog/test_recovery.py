@@ -1,0 +1,113 @@
+"""Restarts, returning disks, clock jumps and other events that must not lose a file or strand a job."""
+
+
+def poll_notices(catalog, node):
+    """Returns and confirms the node's notices."""
+    notices = catalog.require("poll_replica_notices", incarnation=node["incarnation"], limit=100)
+    catalog.require("poll_replica_notices", incarnation=node["incarnation"], limit=0,
+                    confirmed_notice_ids=[notice["notice_id"] for notice in notices])
+    return notices
+
+
+def report_empty_disk(catalog, node_index):
+    """Returns the request that resolves the node's former replicas."""
+    request = catalog.build_eviction(node_index)
+    catalog.require("report_lost_replicas", **request)
+    return request | {"aborts_uploads": True}
+
+
+def test_node_that_restarts_without_becoming_ready_has_its_files_copied(catalog):
+    catalog.maintain()
+    catalog.put("/f")
+    catalog.register("buffer-1", "buffer")
+    catalog.maintain()
+    assert [notice["needs_copy"] for notice in poll_notices(catalog, catalog.buffers[0])] == [True]
+
+
+def test_replicas_in_one_failure_domain_need_a_copy(catalog):
+    file_id = catalog.put("/f")
+    neighbor = catalog.require("register_node", name="buffer-2", role="buffer", url="", failure_domain="buffer-1",
+                               process_token="token")
+    catalog.require("mark_node_ready", **neighbor)
+    catalog.require("publish_replica", **neighbor, replica_id=catalog.generate_id(), file_id=file_id, size=100,
+                    adler32=7)
+    report_empty_disk(catalog, 0)
+    assert {notice["needs_copy"] for notice in poll_notices(catalog, neighbor)} == {True}
+
+
+def test_returning_disk_keeps_the_last_copy_of_a_file(catalog):
+    catalog.put("/archived")
+    catalog.archive()
+    catalog.put("/last")
+    catalog.put("/deleted")
+    returning_disk = report_empty_disk(catalog, 0)
+    report_empty_disk(catalog, 1)
+    catalog.delete("/deleted")
+    assert catalog.look_up("/last")["locality"] == "lost"
+    assert catalog.require("resolve_replicas", **returning_disk) == ["removed", "ingest", "removed"]
+    catalog.archive()
+    assert catalog.look_up("/last")["locality"] == "disk_and_tape"
+
+
+def test_copy_that_is_being_written_survives_the_loss_of_both_replicas(catalog):
+    file_id = catalog.put("/f")
+    record = catalog.write_jobs(catalog.mount(1, "write"))
+    for node_index in range(2):
+        report_empty_disk(catalog, node_index)
+    catalog.require("record_segments", **record)
+    assert catalog.query("SELECT file_id, tape_id FROM recall_jobs") == [(file_id, 1)]
+    catalog.publish(file_id)
+    catalog.archive(tape_ids=[4])
+    assert catalog.look_up("/f")["locality"] == "disk_and_tape"
+
+
+def test_mount_of_a_drive_that_a_restart_removes_is_revoked(catalog):
+    server = catalog.register("tape-0", "tape")
+    catalog.require("apply_decisions", term=catalog.term, library_costs=[], mounts=[
+        {"drive_id": catalog.servers[0]["drive_ids"][0], "tape_id": 1, "kind": "read", "is_repack": False}])
+    catalog.require("register_drives", **server, library="L0", failure_domain="L0", drive_names=["other-drive"])
+    assert catalog.query("TABLE mounts") == []
+
+
+def test_backward_clock_jump_ends_retry_delays(catalog):
+    file_id = catalog.put("/f")
+    mount = catalog.mount(1, "write")
+    catalog.claim(mount)
+    catalog.require("defer_archive_job", mount_id=mount["mount_id"], file_id=file_id, copy_number=1, retry_delay_s=30)
+    catalog.require("end_mount", mount_id=mount["mount_id"], status={}, is_tape_full=False, is_tail_erased=True,
+                    is_verified=False, error="medium error", retry_delay_s=600)
+
+    def count_delays():
+        catalog.require("resume_deferred", term=catalog.term, limit=10)
+        return catalog.query("SELECT (SELECT count(retry_at_s) FROM tapes), count(retry_at_s) FROM archive_jobs")[0]
+    assert count_delays() == (1, 1)
+    catalog.query("CREATE OR REPLACE FUNCTION get_time() RETURNS float8 LANGUAGE sql STABLE "
+                  "RETURN date_part('epoch', statement_timestamp()) - 300")
+    assert count_delays() == (0, 0)
+
+
+def test_moves_that_lengthen_a_path_leave_the_file_archivable(catalog):
+    long_id, deep_id = catalog.put("/long" + ("/" + "x" * 255) * 15 + "/f"), catalog.put("/deep" + "/d" * 62 + "/f")
+    for source, destination in (("/long", ("/" + "y" * 255) * 15), ("/deep", "/e/e")):
+        catalog.require("move_entry", identity=catalog.create_identity(), source=source, destination=destination,
+                        may_replace=False)
+    claim = catalog.claim(catalog.mount(1, "write"), tape_free_bytes=100 + 2 * 4096)
+    assert [job["path"] for job in claim["jobs"]] == [f"/long-paths/{long_id}/f", f"/long-paths/{deep_id}/f"]
+
+
+def test_file_larger_than_the_tape_blocks_no_other(catalog):
+    catalog.require("commit_upload", **catalog.begin_upload("/large") | {"size": 2 * 10**6})
+    catalog.put("/small")
+    claim = catalog.claim(catalog.mount(1, "write"))
+    assert ([job["path"] for job in claim["jobs"]], claim["is_tape_full"]) == (["/small"], False)
+
+
+def test_claimed_job_of_a_lost_file_ends_when_its_read_fails(catalog):
+    file_id = catalog.put("/f")
+    mount = catalog.mount(1, "write")
+    catalog.claim(mount)
+    for node_index in range(2):
+        report_empty_disk(catalog, node_index)
+    catalog.require("defer_archive_job", mount_id=mount["mount_id"], file_id=file_id, copy_number=1, retry_delay_s=1)
+    assert catalog.query("TABLE archive_jobs") == []
+    catalog.delete("/f")
