@@ -81,11 +81,13 @@ def write_random_file(path: Path, size: int) -> str:
 
 def download_file(cluster: Cluster) -> str:
     """Returns the SHA-256 of the content."""
+    digest = hashlib.sha256()
     with subprocess.Popen(cluster.make_curl_command(ARCHIVE_PATH), stdout=subprocess.PIPE) as curl:
-        digest = subprocess.run(["openssl", "sha256", "-r"], stdin=curl.stdout, stdout=subprocess.PIPE, check=True)
+        while curl.stdout and (block := curl.stdout.read(BLOCK_BYTES)):
+            digest.update(block)
     if curl.returncode != 0:
         sys.exit(f"the download failed: curl exited with status {curl.returncode}")
-    return digest.stdout.split()[0].decode()
+    return digest.hexdigest()
 
 
 def check_round_trip(cluster: Cluster, source_path: Path, size: int) -> None:

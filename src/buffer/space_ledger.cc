@@ -69,6 +69,11 @@ int64_t SpaceLedger::get_available_bytes(SpaceClass space_class) const {
   return std::max<int64_t>(std::min(free_bytes, std::max(shared_bytes, own.floor_bytes - own.held_bytes)), 0);
 }
 
+int64_t SpaceLedger::get_max_file_bytes(SpaceClass space_class) const {
+  const int64_t available_bytes = get_available_bytes(space_class);
+  return available_bytes < get_limit_bytes(space_class) ? available_bytes : capacity_bytes_ - get_total_held_bytes();
+}
+
 int64_t SpaceLedger::get_limit_bytes(SpaceClass space_class) const {
   int64_t limit_bytes = capacity_bytes_ + get_account(space_class).floor_bytes;
   for (const Account& account : accounts_) limit_bytes -= account.floor_bytes;

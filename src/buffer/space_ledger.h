@@ -36,6 +36,8 @@ class SpaceLedger {
   int64_t get_held_bytes(SpaceClass space_class) const { return get_account(space_class).held_bytes; }
   int64_t get_total_held_bytes() const;
   int64_t get_available_bytes(SpaceClass space_class) const;
+  // The size up to which every file could be reserved now. Can exceed the limit of the class.
+  int64_t get_max_file_bytes(SpaceClass space_class) const;
   // The capacity less the floors of the other classes.
   int64_t get_limit_bytes(SpaceClass space_class) const;
   int64_t capacity_bytes() const { return capacity_bytes_; }

@@ -25,7 +25,9 @@ TEST(SpaceLedger, KeepsTheFloorsOfOtherClasses) {
 TEST(SpaceLedger, AdmitsOneFileBeyondTheLimitOfItsClass) {
   SpaceLedger ledger(kCapacity, kFloors);
   EXPECT_EQ(ledger.reserve(recall, 0, 1001, 0).error().code, ErrorCode::too_large);
+  EXPECT_EQ(ledger.get_max_file_bytes(recall), kCapacity);
   ASSERT_TRUE(ledger.reserve(recall, 0, 450, 0));
+  EXPECT_EQ(ledger.get_max_file_bytes(recall), 0);
   EXPECT_EQ(ledger.reserve(recall, 0, 450, 0).error().code, ErrorCode::buffer_full);
   EXPECT_EQ(ledger.get_available_bytes(ingest), 550);
 }

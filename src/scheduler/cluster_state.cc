@@ -49,8 +49,8 @@ BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes) {
     total.recall_available_bytes += report.recall_available_bytes;
     total.repack_available_bytes += report.repack_available_bytes;
     total.recall_limit_bytes += report.recall_limit_bytes;
-    total.max_recall_file_bytes = std::max(total.max_recall_file_bytes, report.recall_available_bytes);
-    total.max_repack_file_bytes = std::max(total.max_repack_file_bytes, report.repack_available_bytes);
+    total.max_recall_file_bytes = std::max(total.max_recall_file_bytes, report.max_recall_file_bytes);
+    total.max_repack_file_bytes = std::max(total.max_repack_file_bytes, report.max_repack_file_bytes);
   }
   return total;
 }

@@ -51,7 +51,7 @@ def test_recall_explanations(catalog, mount_kind, expected_code):
     catalog.evict_all()
     catalog.stage("/a")
     assert get_wait_codes(catalog, "/a") == ["no_buffer_space"]
-    catalog.require("send_heartbeat", **catalog.buffers[0], report={"buffer": {"recall_available_bytes": 100}})
+    catalog.require("send_heartbeat", **catalog.buffers[0], report={"buffer": {"max_recall_file_bytes": 100}})
     assert get_wait_codes(catalog, "/a") == ["queued"]
     catalog.mount(catalog.get_value("SELECT tape_id FROM recall_jobs"), mount_kind)
     assert get_wait_codes(catalog, "/a") == [expected_code]

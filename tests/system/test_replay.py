@@ -100,6 +100,17 @@ def test_drain_outage_and_campaign_larger_than_the_buffer(replay):
     assert report["reclaim_delay_max_s"] is None
 
 
+def test_file_above_the_recall_and_repack_limits_is_recalled_and_repacked(replay):
+    large, small = make_preloads("/large", 1, 10_000_000, 0) + make_preloads("/small", 1, 100, 0)
+    report = replay.run([
+        large, small,
+        make_operation(0, "recall", "analyst", paths=[large["path"]]),
+        make_operation(0, "delete", paths=[small["path"]]),
+    ])
+    assert report["counts"]["interactive_waits"] == 1
+    assert report["reclaim_delay_max_s"] > 0
+
+
 def test_unfinished_work_fails_the_run(replay):
     lines = [{"t": 0, "op": "set_drives_up", "count": 0}, make_operation(2, "put", path="/f", size=10)]
     report = replay.run(lines, "--stall-timeout-s", "5", expected_status=1)

@@ -35,7 +35,7 @@ DECLARE
   mount mounts := (SELECT mounts FROM mounts WHERE tape_id = job.tape_id);
   drive text := (SELECT name FROM drives WHERE drive_id = mount.drive_id);
   usable_drive_ids int[] := ARRAY(SELECT drive_id FROM drive_states WHERE library_id = tape.library_id AND state = 'up');
-  space_key text := CASE job.user_name WHEN '' THEN 'repack_available_bytes' ELSE 'recall_available_bytes' END;
+  space_key text := CASE job.user_name WHEN '' THEN 'max_repack_file_bytes' ELSE 'max_recall_file_bytes' END;
 BEGIN
   RETURN CASE
     WHEN tape.is_disabled THEN describe_wait('tape_disabled', 'tape %s is disabled; see `fta tape enable`', tape.name)
