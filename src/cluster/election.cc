@@ -60,11 +60,25 @@ Result<bool> Election::was_synchronous_standby() {
   return previous.revision != 0 && FTA_TRY(parse_json<SyncState>(previous.value)).sync_standby == node_.name;
 }
 
+// The other standby can have unacknowledged WAL that the synchronous one lacks. It would then need a rewind, and until
+// that ends nothing could commit.
+void Election::collect_newer_wal(const Candidacy& candidacy) const {
+  const std::optional<WalState>& own = candidacy.reports.at(node_.name).wal;
+  for (const auto& [name, report] : candidacy.reports) {
+    if (!own || !report.is_caught_up || !report.wal || report.wal->is_primary) continue;
+    if (report.wal->timeline != own->timeline || report.wal->received_lsn <= own->received_lsn) continue;
+    const Status status = postgresql_.receive_wal(*members_.find_node(name), report.wal->received_lsn);
+    spdlog::info("{} has newer WAL: {}", name,
+                 status ? "received it" : status.error().message + "; it will be rewound");
+  }
+}
+
 Status Election::try_to_approve_promotion() {
   const bool is_synchronous_standby = was_synchronous_standby().value_or(false);
   Candidacy candidacy = gather_candidacy();
   candidacy.is_synchronous_standby = is_synchronous_standby;
   FTA_TRY(check_promotion(candidacy));
+  if (is_synchronous_standby) collect_newer_wal(candidacy);
   if (FTA_TRY(etcd_.get("leader")).value != node_.name) return make_error(ErrorCode::fenced, "lost the leader key");
 
   const WalState wal = *candidacy.reports.at(node_.name).wal;

@@ -37,6 +37,7 @@ class Election {
  private:
   Candidacy gather_candidacy() const;
   Result<bool> was_synchronous_standby();
+  void collect_newer_wal(const Candidacy& candidacy) const;
   Status try_to_approve_promotion();
 
   const Members& members_;

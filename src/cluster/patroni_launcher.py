@@ -9,9 +9,10 @@ from typing import Any
 from patroni.__main__ import main
 from patroni.dcs import catch_return_false_exception
 from patroni.dcs.etcd3 import Etcd3
-from patroni.ha import Ha
+from patroni.ha import Ha, _MemberStatus
 
 original_is_healthiest_node = Ha.is_healthiest_node
+original_fetch_node_status = Ha.fetch_node_status
 
 
 def renew_leader_key(etcd: Any) -> bool:
@@ -29,9 +30,17 @@ def is_healthiest_node(ha: Any) -> bool:
     return not ha.state_handler.is_leader() and bool(original_is_healthiest_node(ha))
 
 
+def fetch_node_status(ha: Any, member: Any) -> Any:
+    """Saves a failover the 2 s that Patroni waits for a silent former primary. The supervisor decides anyway."""
+    if ha.cluster.is_unlocked() and member.name == ha.cluster.sync.leader:
+        return _MemberStatus.unknown(member)
+    return original_fetch_node_status(ha, member)
+
+
 assert hasattr(Etcd3, "_update_leader"), "unsupported Patroni version"
 Etcd3._update_leader = catch_return_false_exception(renew_leader_key)
 Ha.is_healthiest_node = is_healthiest_node
+Ha.fetch_node_status = fetch_node_status
 
 if __name__ == "__main__":
     main()

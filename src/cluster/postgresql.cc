@@ -21,7 +21,7 @@ constexpr int kToolConnectionCount = 64;
 
 struct WalQueryRow : WalState {
   std::string upstream_parameters;
-  FTA_FIELDS(WalQueryRow, is_primary, lsn, is_replay_idle, upstream_parameters)
+  FTA_FIELDS(WalQueryRow, is_primary, lsn, received_lsn, is_replay_idle, upstream_parameters)
 };
 
 // The position is read last, so that it is final if the other values say so.
@@ -32,6 +32,7 @@ constexpr const char* kWalQuery = R"sql(
       concat(current_setting('primary_conninfo'), ' ', (SELECT conninfo FROM pg_stat_wal_receiver), ' '),
     'is_replay_idle', EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
                               AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')),
+    'received_lsn', greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0',
     'lsn', CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'))sql";
 
 std::string format_megabytes(int64_t byte_count) { return fmt::format("{}MB", byte_count >> 20); }
@@ -145,6 +146,25 @@ Status Postgresql::create_replication_slots() const {
                                             "WHERE {0} NOT IN (SELECT slot_name FROM pg_replication_slots)",
                                             slot_name),
                                 {}, make_timeout_check()));
+  }
+  return {};
+}
+
+Status Postgresql::receive_wal(const NodeConfig& peer, int64_t target_lsn) const {
+  FTA_TRY(directory_.write("peer.pgpass", fmt::format("*:*:*:postgres:{}\n", members_.secrets().superuser_password)));
+  std::string parameters = "user=postgres passfile=" + directory_.get_path("peer.pgpass");
+  for (const auto& [name, value] : catalog::make_connection_parameters(members_.settings(), peer)) {
+    if (!value.empty()) parameters += fmt::format(" {}={}", name, value);
+  }
+  // Patroni and start() both rewrite this file before the server next follows anyone.
+  const std::string name = in_data_directory("postgresql.conf");
+  FTA_TRY(directory_.write(name, fmt::format("{}\nprimary_slot_name = ''\nprimary_conninfo = '{}'\n",
+                                             FTA_TRY(read_file(directory_.get_path(name))), parameters)));
+  FTA_TRY(FTA_TRY(connect_as_superuser(members_, node_))->execute("SELECT pg_reload_conf()", {}, make_timeout_check()));
+  const catalog::AbandonCheck is_overdue = make_timeout_check();
+  while (FTA_TRY(query_wal_state(members_, node_)).received_lsn < target_lsn) {
+    if (is_overdue()) return make_error(ErrorCode::timeout, "the WAL has not arrived in {} s", kQueryTimeoutS);
+    sleep_for(0.02);
   }
   return {};
 }

@@ -28,6 +28,8 @@ class Postgresql {
   // Thread-safe. Patroni creates the standbys' slots too, but only 2 s after a promotion, and until then nothing
   // commits.
   Status create_replication_slots() const;
+  // Thread-safe. Streams from another standby on the same timeline, until `target_lsn` has arrived.
+  Status receive_wal(const NodeConfig& peer, int64_t target_lsn) const;
 
   // Creates the database. The data directory appears atomically.
   Status initialize() const;

@@ -15,9 +15,10 @@ struct WalState {
   bool is_primary = false;
   int64_t timeline = 0;
   int64_t lsn = 0;                     // Flushed by a primary; replayed by a standby.
+  int64_t received_lsn = 0;            // Of a standby; at least `lsn`.
   bool is_replay_idle = false;         // The standby has replayed all the WAL that it has.
   std::vector<std::string> upstreams;  // The members from which it receives WAL or tries to.
-  FTA_FIELDS(WalState, is_primary, timeline, lsn, is_replay_idle, upstreams)
+  FTA_FIELDS(WalState, is_primary, timeline, lsn, received_lsn, is_replay_idle, upstreams)
 };
 
 struct MemberReport {

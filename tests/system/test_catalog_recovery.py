@@ -235,6 +235,18 @@ def test_synchronous_standby_that_lags_in_a_bulk_write_is_promoted(catalog):
     catalog.check_rows()
 
 
+def test_standby_that_is_ahead_of_the_synchronous_one_is_not_rewound(catalog):
+    primary, synchronous, other = catalog.get_roles()
+    receiver_pid, = list_pids(catalog, synchronous, "walreceiver")
+    os.kill(receiver_pid, signal.SIGSTOP)
+    catalog.query_catalog("SET synchronous_commit = local; INSERT INTO public.probe VALUES (-1)")
+    wait_until(lambda: -1 in catalog.read_ids(other))
+    catalog.kill(primary)
+    os.kill(receiver_pid, signal.SIGKILL)
+    catalog.check_rows()
+    assert -1 in catalog.read_ids() and "pg_rewind" not in catalog.read_log(other).replace("use_pg_rewind", "")
+
+
 @pytest.mark.parametrize("is_key_vacant", [False, True])
 def test_deposed_primary_acknowledges_nothing(catalog, is_key_vacant):
     primary = catalog.wait_for_leader("catalog")
