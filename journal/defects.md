@@ -17,6 +17,8 @@ Tests are in `tests/catalog/` unless a path is given.
 | A tape stays mounted for ever after its server restarts with fewer drives | The leader ordered a mount between `register_node` and `register_drives` | `register_drives` revokes the mounts of drives that it removes or moves | `test_mount_of_a_drive_that_a_restart_removes_is_revoked` |
 | A staged file on disk that waits for pin budget is read from tape | A recall job was its only way to wait | It waits in `pin_waiters` for `grant_pins` | `test_pins.py` |
 | One user pins the whole recall share with files on disk, and concurrent requests exceed it | The budget had no limit per user, and was the leader's last figure | It is computed from the exact totals, per user, under a lock for large requests | `test_one_user_cannot_pin_the_whole_share`, `test_pin_that_waited_for_another_sees_the_budget_that_is_left` |
+| A user's recall waits for as long as another user is blocked | The shared job stayed with the smaller request, even a blocked user's | A user who is not blocked takes the job. It does not move if its owner is blocked later | `test_blocked_user_does_not_hold_up_a_shared_recall` |
+| Recalls stay on an unusable tape although they have another copy | Each reroute took the first 2,000 jobs, which can all have one copy | It skips those | `test_single_copy_files_do_not_keep_others_on_an_unusable_tape` |
 | After a backward clock jump a failed tape, or a deferred job, waits for the length of the jump | `retry_at_s` is wall-clock time | A failure in the future, or a job's delay of over a minute, ends the delay | `test_backward_clock_jump_ends_retry_delays` |
 | 8,192 connections could each buffer 64 MiB of JSON | The limit was per request | A total of 256 MiB, charged as bytes arrive; 503 beyond it | `ServerTest.LimitsTheTotalOfBufferedBodies` |
 | A poll lacks the entry for a second spelling of a path | Repeats were dropped by canonical path | The row keeps all spellings | `test_each_entry_gets_its_own_answer_under_its_own_spelling` in `tests/system` |

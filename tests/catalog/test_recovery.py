@@ -111,3 +111,32 @@ def test_claimed_job_of_a_lost_file_ends_when_its_read_fails(catalog):
     catalog.require("defer_archive_job", mount_id=mount["mount_id"], file_id=file_id, copy_number=1, retry_delay_s=1)
     assert catalog.query("TABLE archive_jobs") == []
     catalog.delete("/f")
+
+
+def test_blocked_user_does_not_hold_up_a_shared_recall(catalog):
+    catalog.put("/f")
+    catalog.archive()
+    catalog.evict_all()
+    catalog.stage("/f")
+    catalog.require("apply_decisions", term=catalog.term, blocked_users=["user"], mounts=[], library_costs=[])
+    catalog.require("stage_files", **catalog.build_stage("/f", "/missing") | {"user": "other"})
+    mount = catalog.mount(catalog.get_value("SELECT tape_id FROM recall_jobs"), "read")
+    assert len(catalog.require("get_recall_jobs", mount_id=mount["mount_id"], start_position=0, limit=10)) == 1
+
+
+def test_single_copy_files_do_not_keep_others_on_an_unusable_tape(catalog):
+    catalog.require("define_storage_class", name="single", pools=["pool-0"])
+    catalog.require("make_directory", identity=catalog.create_identity(), path="/single")
+    catalog.require("set_directory_class", path="/single", storage_class="single")
+    paths = [f"/single/{index}" for index in range(2000)] + ["/double"]
+    for path in paths:
+        catalog.put(path)
+    for tape_id in [1] * 21 + [4]:
+        catalog.archive(tape_ids=[tape_id])
+    for _ in range(21):
+        catalog.evict_all()
+    catalog.require("set_tapes_disabled", names=["L1-000001"], is_disabled=True)
+    catalog.stage(*paths)
+    catalog.query("UPDATE tapes SET is_disabled = tape_id = 1")
+    catalog.require("apply_decisions", term=catalog.term, rerouted_tape_ids=[1], mounts=[], library_costs=[])
+    assert catalog.query("SELECT get_path(file_id) FROM recall_jobs WHERE tape_id = 4") == [("/double",)]

@@ -116,7 +116,8 @@ BEGIN
   SELECT request.* INTO owner
   FROM stage_files, LATERAL (SELECT user_name, file_count, created_at_s FROM stage_requests
                              WHERE request_id = stage_files.request_id OFFSET 0) request
-  WHERE file_id = file.file_id ORDER BY file_count, created_at_s DESC LIMIT 1;
+  WHERE file_id = file.file_id
+  ORDER BY request.user_name = ANY ((SELECT blocked_users FROM scheduler_state)::text[]), file_count, created_at_s DESC LIMIT 1;
   INSERT INTO recall_jobs AS queued (file_id, tape_id, position, size, created_at_s, user_name, request_file_count)
   VALUES (file.file_id, source.tape_id, source.position, file.size, get_time(), coalesce(owner.user_name, ''),
           coalesce(owner.file_count, 1e9))

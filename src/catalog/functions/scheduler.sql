@@ -99,7 +99,9 @@ END $$;
 
 CREATE FUNCTION reroute_recalls(id int) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  file_ids bigint[] := ARRAY(SELECT file_id FROM recall_jobs WHERE tape_id = id ORDER BY position LIMIT 2000);
+  file_ids bigint[] := ARRAY(SELECT file_id FROM recall_jobs job
+                             WHERE tape_id = id AND (SELECT count(*) FROM segments WHERE file_id = job.file_id) > 1
+                             ORDER BY position LIMIT 2000);
   file files;
 BEGIN
   FOR file IN SELECT * FROM files WHERE file_id = ANY (file_ids) FOR UPDATE SKIP LOCKED LOOP
