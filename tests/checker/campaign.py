@@ -56,7 +56,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=parse_seeds, default=[1], help="such as 1-20 or 3,7")
     parser.add_argument("--parallel", type=int, default=4, help="clusters at once; each takes about 1 GB of disk")
-    parser.add_argument("--duration-s", type=float, default=150, help="of the faults in each seed")
+    parser.add_argument("--duration-s", type=float, default=120, help="of the faults in each seed")
     parser.add_argument("--no-faults", action="store_true")
     parser.add_argument("--keep", action="store_true", help="also keeps the directories of passing seeds")
     parser.add_argument("--prefix", default="fta-seed-", help="of the directories, in $TMPDIR")

@@ -23,15 +23,15 @@ from versions import Versions
 from workload import Workload
 
 CLIENT_COUNT = 10
-TRANSIENT_FAULT_THREAD_COUNT = 2
+TRANSIENT_FAULT_THREAD_COUNT = 3  # The last one uses only fault points, which rarely stop the whole cluster.
 FAULT_FREE_START_S = 6
 RECOVERY_TIMEOUT_S = 90
 RECLAIM_DEADLINE_S = 30  # As in settings.toml.
 FATAL_LOG_LINE = re.compile(r".*((ERROR|WARNING): \w+Sanitizer|: runtime error: |invariant violated).*")
 
 
-def inject_transient_faults(injector: Injector, seed: str) -> None:
-    faults = list_transient_faults(injector.cluster.is_isolated, injector.cluster.has_fake_clocks)
+def inject_transient_faults(injector: Injector, seed: str, has_only_points: bool) -> None:
+    faults = list_transient_faults(injector.cluster.is_isolated, injector.cluster.has_fake_clocks, has_only_points)
     for index, name in enumerate(draw_from_shuffled(random.Random(seed), list(faults))):
         generator = random.Random(f"{seed} {index}")
         if injector.stop_event.wait(generator.uniform(0, 2)):
@@ -62,7 +62,8 @@ def run_workload(injector: Injector, workload: Workload, duration_s: float, has_
             time.sleep(FAULT_FREE_START_S)
             if has_faults:
                 futures.append(pool.submit(inject_destructive_faults, injector, f"destructive {workload.seed}"))
-                futures.extend(pool.submit(inject_transient_faults, injector, f"transient {workload.seed} {index}")
+                futures.extend(pool.submit(inject_transient_faults, injector, f"transient {workload.seed} {index}",
+                                           index == TRANSIENT_FAULT_THREAD_COUNT - 1)
                                for index in range(TRANSIENT_FAULT_THREAD_COUNT))
             try:
                 time.sleep(duration_s * (not has_faults))

@@ -9,6 +9,7 @@ import json
 import os
 import pathlib
 import random
+import shutil
 import subprocess
 from typing import Iterable
 
@@ -17,6 +18,7 @@ from history import Record, wait_until
 REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = pathlib.Path(os.environ.get("FTA_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build/test/bin")).resolve()
 FAKETIME_LIBRARIES = sorted(pathlib.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+POSTGRESQL_BIN_DIRECTORY = pathlib.Path("/usr/lib/postgresql/15/bin")
 TAPES_PER_LIBRARY = 40
 FIRST_PORT = 7400
 
@@ -158,16 +160,27 @@ class SimulatedCluster:
             self._run_on_host(host, "ip", "-batch", "-", input_text=(
                 f"link set lo up\naddr add {self.get_address(host)}/24 dev eth0\nlink set eth0 up\n"))
 
+    def _install_catalog_clocks(self) -> str:
+        """Returns the settings that start Patroni and PostgreSQL through wrappers, as they inherit no environment."""
+        bin_directory = self.directory / "bin"
+        bin_directory.mkdir()
+        for program in POSTGRESQL_BIN_DIRECTORY.iterdir():
+            if program.name == "pg_ctl":  # It starts the postgres that is beside its resolved path.
+                shutil.copy(program, bin_directory)
+            elif program.name != "postgres":
+                (bin_directory / program.name).symlink_to(program)
+        for program, host_directory in [(pathlib.Path("/usr/bin/python3"), '"${1%/*/bin/*}"'),
+                                        (POSTGRESQL_BIN_DIRECTORY / "postgres", '"${2%/*/postgresql}"')]:
+            variables = " ".join(self._list_clock_variables(host_directory))
+            (wrapper := bin_directory / program.name).write_text(f'#!/bin/sh\nexec env {variables} {program} "$@"\n')
+            wrapper.chmod(0o755)
+        return f'python_program = "{bin_directory}/python3"\npostgresql_bin_directory = "{bin_directory}"\n'
+
     def _format_inventory(self) -> str:
         text = 'secrets_directory = "secrets"\n[settings]\nallow_plaintext = true\n'
         text += pathlib.Path(__file__).with_name("settings.toml").read_text()
         if self.has_fake_clocks:
-            # A catalog member passes on no environment. Its Python runs Patroni, and through it PostgreSQL.
-            wrapper = self.directory / "python-with-fake-clock"
-            variables = " ".join(self._list_clock_variables('"${1%/*/bin/*}"'))
-            wrapper.write_text(f'#!/bin/sh\nexec env {variables} /usr/bin/python3 "$@"\n')
-            wrapper.chmod(0o755)
-            text += f'python_program = "{wrapper}"\n'
+            text += self._install_catalog_clocks()
         for machine, hosts in MACHINES.items():
             for host in hosts:
                 nodes = ", ".join(

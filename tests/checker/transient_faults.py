@@ -135,13 +135,14 @@ def fail_at_point(kind: str, injector: Injector, generator: random.Random) -> No
 Fault = Callable[[Injector, random.Random], None]
 
 
-def list_transient_faults(has_partitions: bool, has_clock_jumps: bool) -> dict[str, Fault]:
+def list_transient_faults(has_partitions: bool, has_clock_jumps: bool, has_only_points: bool) -> dict[str, Fault]:
     variants: list[tuple[Callable[[str, Injector, random.Random], None], list[str]]] = [
         (kill_nodes, [*ROLES, "machine", "cluster"]), (pause_nodes, [*ROLES, "machine"]),
         (crash_at_point, [*STEP_POINTS, "buffer", "tape"]), (pause_at_point, [*STEP_POINTS, "buffer", "tape"]),
         (fail_at_point, [*ERROR_POINTS, "lost_commit_reply", "lost_commit_reply"]),
         (partition_hosts, [*ROLES, "machine", "catalog_members"] * has_partitions),
         (jump_clock, [*ROLES, "machine"] * has_clock_jumps)]
-    return {"slow_down_node": slow_down_node, **{
+    faults: dict[str, Fault] = {"slow_down_node": slow_down_node, **{
         f"{function.__name__}:{argument}:{index}": functools.partial(function, argument)
         for function, arguments in variants for index, argument in enumerate(arguments)}}
+    return {name: fault for name, fault in faults.items() if "_at_point" in name or not has_only_points}
