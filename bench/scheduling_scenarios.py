@@ -161,7 +161,7 @@ def main() -> None:
     for name in arguments.scenarios or BUILDERS:
         scenario = Scenario(arguments.seed)
         BUILDERS[name](scenario)
-        operations = sorted(scenario.operations, key=lambda operation: operation["t"])
+        operations = sorted(scenario.operations, key=lambda operation: float(operation["t"]))
         lines = [{"version": 1, "cluster": scenario.cluster}, *scenario.preloads, *operations]
         with open(arguments.output_directory / f"{name}-{arguments.seed}.jsonl", "w") as output:
             output.writelines(json.dumps(line) + "\n" for line in lines)

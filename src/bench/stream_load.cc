@@ -54,6 +54,7 @@ class StreamLoad {
     writer_count_ = options_.put_stream_count;
     {
       std::vector<std::jthread> threads;
+      threads.reserve(options_.put_stream_count + options_.get_stream_count);
       for (int index = 0; index < options_.put_stream_count; ++index) threads.emplace_back([this] { put_files(); });
       for (int index = 0; index < options_.get_stream_count; ++index) {
         threads.emplace_back([this, index](const std::stop_token& stop) {

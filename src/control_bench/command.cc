@@ -130,7 +130,7 @@ Status run_command(const Options& options, const std::stop_token& stop) {
                                         fmt::format("tapes={}", options.tape_count + kBlankTapeCount)}};
   up.assignments.insert(up.assignments.end(), options.assignments.begin(), options.assignments.end());
   FTA_TRY(cluster::start_cluster(up));
-  const Status status = run_measures(options, true, stop);
+  Status status = run_measures(options, true, stop);
   FTA_TRY(cluster::stop_cluster(options.directory));
   return status;
 }

@@ -61,7 +61,7 @@ Status probe_latencies(const Run& run, const std::string& name, const std::funct
     return {};
   };
   auto probes = std::async(std::launch::async, [&] { return run_tasks(run, kProbeThreadCount, kUnbounded, probe); });
-  const Status status = activity();
+  Status status = activity();
   finished.request_stop();
   if (const Error error = probes.get().error(); error.code != ErrorCode::cancelled) return tl::unexpected(error);
   put_latencies.print_p99(name + "_put");
