@@ -100,14 +100,22 @@ struct ApplyDecisions {
   std::vector<MountDecision> mounts;
   std::vector<MountId> stopped_mount_ids;
   std::vector<TapeId> repack_tape_ids;
-  std::vector<TapeId> rerouted_tape_ids;  // Moves up to 2,000 of each tape's recalls to other usable copies.
+  std::vector<TapeId> rerouted_tape_ids;  // Not sent: each takes a RerouteRecalls.
   std::vector<LibraryCost> library_costs;
   std::optional<std::vector<std::string>> blocked_users;  // If set, replaces the users whose recalls must wait.
   // Replaces the tapes whose read mounts serve only the jobs of small requests, for as long as they have any.
   std::vector<TapeId> expedited_tape_ids;
   int64_t small_request_file_count = kSmallRequestFileCount;
-  FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, rerouted_tape_ids, library_costs,
-             blocked_users, expedited_tape_ids, small_request_file_count)
+  FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, library_costs, blocked_users,
+             expedited_tape_ids, small_request_file_count)
+};
+
+// Moves up to 2,000 of the tape's recalls to other usable copies. A repeat can move the next 2,000.
+struct RerouteRecalls {
+  FTA_OPERATION(reroute_recalls, single, Empty)
+  Term term;
+  TapeId tape_id;
+  FTA_FIELDS(RerouteRecalls, term, tape_id)
 };
 
 }  // namespace fta::catalog

@@ -67,12 +67,31 @@ Status Leader::run_tick() {
   const bool has_orders = !decisions.mounts.empty() || !decisions.stopped_mount_ids.empty() ||
                           !decisions.repack_tape_ids.empty() || !decisions.rerouted_tape_ids.empty();
   std::string request = has_orders ? "" : format_json(decisions);
-  if (!has_orders && request == applied_request_) return {};
+  if (!has_orders && request == applied_request_) return start_reroutes();
   applied_request_.clear();
   FTA_TRY(membership_.catalog().call(decisions, kDecisionLifetimeS));
   applied_request_ = std::move(request);
   record_step("apply", started_at_s);
   record_orders(decisions);
+  pending_reroute_ids_.insert(decisions.rerouted_tape_ids.begin(), decisions.rerouted_tape_ids.end());
+  return start_reroutes();
+}
+
+// A reroute works on single jobs, so it runs beside the ticks. The policy orders a dropped one again.
+Status Leader::start_reroutes() {
+  if (reroutes_.valid()) {
+    if (reroutes_.wait_for(Seconds(0)) != std::future_status::ready) return {};
+    FTA_TRY(reroutes_.get());
+  }
+  if (pending_reroute_ids_.empty()) return {};
+  reroutes_ = std::async(std::launch::async, [this, tape_ids = std::exchange(pending_reroute_ids_, {})]() -> Status {
+    const double deadline_s = get_monotonic_s() + kDecisionLifetimeS;
+    for (const TapeId tape_id : tape_ids) {
+      if (get_monotonic_s() > deadline_s) break;
+      FTA_TRY(membership_.catalog().call(catalog::RerouteRecalls{term_, tape_id}, kDecisionLifetimeS));
+    }
+    return {};
+  });
   return {};
 }
 

@@ -6,7 +6,9 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
+#include <future>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "catalog/membership.h"
@@ -33,6 +35,7 @@ class Leader {
 
  private:
   Status run_tick();
+  Status start_reroutes();
   void record_step(const std::string& step, double& started_at_s);
   void record_orders(const catalog::ApplyDecisions& decisions);
 
@@ -43,6 +46,8 @@ class Leader {
   Policy policy_;
   int64_t last_tick_ = 0;
   std::string applied_request_;  // The last ApplyDecisions, if repeating it would change nothing.
+  std::set<TapeId> pending_reroute_ids_;
+  std::future<Status> reroutes_;
   mutable std::mutex alarms_mutex_;
   std::vector<std::string> alarms_;
   maintenance::MaintenanceTasks maintenance_tasks_;

@@ -138,5 +138,5 @@ def test_single_copy_files_do_not_keep_others_on_an_unusable_tape(catalog):
     catalog.require("set_tapes_disabled", names=["L1-000001"], is_disabled=True)
     catalog.stage(*paths)
     catalog.query("UPDATE tapes SET is_disabled = tape_id = 1")
-    catalog.require("apply_decisions", term=catalog.term, rerouted_tape_ids=[1], mounts=[], library_costs=[])
+    catalog.require("reroute_recalls", term=catalog.term, tape_id=1)
     assert catalog.query("SELECT get_path(file_id) FROM recall_jobs WHERE tape_id = 4") == [("/double",)]

@@ -1,8 +1,8 @@
 -- The entry point of every transaction, and what all operations share. Files are loaded in name order.
 
--- Calls fta.FUNCTION_NAME for each request, after fta.lock_for_FUNCTION_NAME if a batch has one, and returns
--- [transaction id, response...]. The settings pin every plan to index lookups, because a plan that is cached while a
--- queue is empty must still be good when it has millions of rows.
+-- Calls fta.FUNCTION_NAME_batch if it exists. Otherwise calls fta.FUNCTION_NAME for each request, after
+-- fta.lock_for_FUNCTION_NAME if a batch has one. Returns [transaction id, response...]. The settings pin every plan to
+-- index lookups, because a plan that is cached while a queue is empty must still be good when it has millions of rows.
 CREATE FUNCTION execute_batch(function_name text, requests jsonb, requires_standby boolean) RETURNS text
 LANGUAGE plpgsql
 SET search_path = fta, public SET plan_cache_mode = force_generic_plan SET jit = off SET lock_timeout = '20s'
@@ -13,11 +13,15 @@ BEGIN
   IF requires_standby AND current_setting('synchronous_standby_names') = '' THEN
     RAISE cannot_connect_now USING MESSAGE = 'the primary has no synchronous standby';
   END IF;
-  IF jsonb_array_length(requests) > 1 AND to_regproc('lock_for_' || function_name) IS NOT NULL THEN
-    EXECUTE format('SELECT fta.%I($1)', 'lock_for_' || function_name) USING requests;
+  IF to_regproc(function_name || '_batch') IS NOT NULL THEN
+    EXECUTE format('SELECT array_to_string(fta.%I($1), '','')', function_name || '_batch') INTO responses USING requests;
+  ELSE
+    IF jsonb_array_length(requests) > 1 AND to_regproc('lock_for_' || function_name) IS NOT NULL THEN
+      EXECUTE format('SELECT fta.%I($1)', 'lock_for_' || function_name) USING requests;
+    END IF;
+    EXECUTE format('SELECT string_agg(fta.%I(request)::text, '','') FROM jsonb_array_elements($1) request', function_name)
+      INTO responses USING requests;
   END IF;
-  EXECUTE format('SELECT string_agg(fta.%I(request)::text, '','') FROM jsonb_array_elements($1) request', function_name)
-    INTO responses USING requests;
   -- R1: this WAL record makes the commit wait for the standby, even if the batch only read.
   SET LOCAL synchronous_commit = on;
   PERFORM pg_logical_emit_message(true, 'fta', '');

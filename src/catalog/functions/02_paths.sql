@@ -55,14 +55,21 @@ BEGIN
   RETURN entry_ids;
 END $$;
 
--- Returns null unless the entry's ancestors reach the root, which is the definition of a live file.
+-- Returns one row, which is null unless the entry's ancestors reach the root: the definition of a live file. The planner
+-- inlines it in a FROM clause.
+CREATE FUNCTION select_path(id bigint) RETURNS TABLE (path text) LANGUAGE sql STABLE
+BEGIN ATOMIC
+  WITH RECURSIVE walk (ancestor_id, suffix) AS (
+    SELECT id, '' COLLATE "C"
+    UNION ALL
+    SELECT parent_id, '/' || name || suffix
+    FROM walk, LATERAL (SELECT * FROM entries WHERE entry_id = ancestor_id OFFSET 0) entry WHERE ancestor_id <> 1)
+  SELECT min(coalesce(nullif(suffix, ''), '/')) COLLATE "default" FROM walk WHERE ancestor_id = 1;
+END;
+
 CREATE FUNCTION get_path(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
-DECLARE path text := '';
 BEGIN
-  WHILE id <> 1 LOOP
-    SELECT parent_id, '/' || name || path INTO id, path FROM entries WHERE entry_id = id;
-  END LOOP;
-  RETURN CASE WHEN path = '' THEN '/' ELSE path END;
+  RETURN (SELECT path FROM select_path(id));
 END $$;
 
 -- Precondition: the namespace is locked. Returns the directory's id, or null if a component is a file.

@@ -5,11 +5,8 @@ BEGIN
   RETURN (SELECT is_alive AND is_ready FROM nodes WHERE node_id = id);
 END $$;
 
-CREATE FUNCTION get_replica_locations(id bigint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('replica_id', replica_id, 'node_id', node_id)), '[]')
-          FROM replicas WHERE file_id = id AND is_node_available(node_id));
-END $$;
+CREATE VIEW located_replicas AS
+SELECT *, (SELECT is_alive AND is_ready FROM nodes WHERE node_id = replicas.node_id) is_available FROM replicas;
 
 -- OFFSET 0 keeps the tape lookup a parameterized index scan.
 CREATE VIEW tape_copies AS
@@ -17,59 +14,56 @@ SELECT segments.*, tape.name tape_name, tape.library_id, tape.is_repacking,
        NOT is_damaged AND coalesce(position + length <= tape.intact_length, true) is_healthy
 FROM segments, LATERAL (SELECT * FROM tapes WHERE tape_id = segments.tape_id OFFSET 0) tape;
 
-CREATE FUNCTION get_pool_ids(file files) RETURNS int[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (SELECT pool_ids FROM storage_classes WHERE class_id = file.class_id);
-END $$;
+-- A query pays only for the columns that it evaluates, and a fraction of what a function call for each row costs.
+CREATE VIEW file_facts AS
+SELECT *,
+       (SELECT pool_ids FROM storage_classes WHERE class_id = files.class_id) pool_ids,
+       (SELECT count(*) FROM tape_copies WHERE file_id = files.file_id AND is_healthy) healthy_copy_count,
+       ARRAY(SELECT copy_number::int FROM tape_copies WHERE file_id = files.file_id AND is_healthy AND NOT is_repacking)
+         settled_copy_numbers,
+       -- Null if it has no replica at all.
+       (SELECT bool_or(is_available) FROM located_replicas WHERE file_id = files.file_id) is_on_disk,
+       (SELECT coalesce(jsonb_agg(jsonb_build_object('replica_id', replica_id, 'node_id', node_id)), '[]')
+        FROM located_replicas WHERE file_id = files.file_id AND is_available) replica_locations,
+       -- Null if it has neither a waiting request nor a pin.
+       (SELECT bool_or(state = 'submitted') FROM stage_files WHERE file_id = files.file_id) is_waiting,
+       (SELECT count(*) > 0 FROM stage_files WHERE file_id = files.file_id AND state = 'completed') is_pinned,
+       (SELECT count(*) > 0 FROM archive_jobs WHERE file_id = files.file_id) has_archive_job,
+       (SELECT count(*) > 0 FROM recall_jobs WHERE file_id = files.file_id) has_recall_job
+FROM files;
 
-CREATE FUNCTION count_healthy_copies(id bigint) RETURNS int LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (SELECT count(*) FROM tape_copies WHERE file_id = id AND is_healthy);
-END $$;
+-- P1, P4: has_all_copies is the condition for reporting a file as archived, and for evicting it.
+CREATE VIEW file_states AS
+SELECT *, CASE WHEN size = 0 THEN 'none'
+               WHEN is_archived AND has_all_copies THEN CASE WHEN is_on_disk THEN 'disk_and_tape' ELSE 'tape' END
+               WHEN is_on_disk THEN 'disk'
+               WHEN is_on_disk IS NULL AND healthy_copy_count = 0 THEN 'lost' ELSE 'unavailable' END locality
+FROM (SELECT *, healthy_copy_count = cardinality(pool_ids) has_all_copies FROM file_facts) facts;
 
--- P1, P4: the condition for reporting a file as archived, and for evicting it.
-CREATE FUNCTION has_all_copies(file files) RETURNS boolean LANGUAGE sql STABLE
-RETURN count_healthy_copies(file.file_id) = cardinality(get_pool_ids(file));
-
-CREATE FUNCTION get_locality(file files) RETURNS text LANGUAGE plpgsql STABLE AS $$
-DECLARE is_on_disk boolean;  -- Null if it has no replica at all.
+CREATE FUNCTION get_locality(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF file.size = 0 THEN RETURN 'none'; END IF;
-  SELECT bool_or(is_node_available(node_id)) INTO is_on_disk FROM replicas WHERE file_id = file.file_id;
-  IF file.is_archived AND has_all_copies(file) THEN
-    RETURN CASE WHEN is_on_disk THEN 'disk_and_tape' ELSE 'tape' END;
-  END IF;
-  IF is_on_disk THEN RETURN 'disk'; END IF;
-  RETURN CASE WHEN is_on_disk IS NULL AND count_healthy_copies(file.file_id) = 0 THEN 'lost' ELSE 'unavailable' END;
+  RETURN (SELECT locality FROM file_states WHERE file_id = id);
 END $$;
 
 -- See ReplicaState in replica_operations.h.
-CREATE FUNCTION get_replica_state(id bigint, target_replica_id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  replica replicas;
-  file files;
-BEGIN
-  SELECT * INTO replica FROM replicas WHERE file_id = id AND replica_id + 0 = target_replica_id;
-  IF NOT FOUND THEN
-    IF EXISTS (SELECT FROM uploads WHERE file_id = id AND NOT is_aborted) THEN RETURN 'uploading'; END IF;
-    RETURN CASE WHEN id <= (SELECT max_file_id FROM issued_file_ids WHERE incarnation = id >> 36)
-                THEN 'removed' ELSE 'unknown' END;
-  END IF;
-  SELECT * INTO file FROM files WHERE file_id = id;
-  IF NOT file.is_archived THEN RETURN 'ingest'; END IF;
-  IF NOT has_all_copies(file) OR EXISTS (SELECT FROM archive_jobs WHERE file_id = id) THEN RETURN 'repack'; END IF;
-  IF replica.is_eviction_requested AND NOT is_pinned(id) THEN RETURN 'eviction_requested'; END IF;
-  IF EXISTS (SELECT FROM replicas
-             WHERE file_id = id AND replica_id + 0 < target_replica_id AND is_node_available(node_id)) THEN
-    RETURN 'spare';
-  END IF;
-  RETURN CASE WHEN is_pinned(id) THEN 'recall' ELSE 'cached' END;
-END $$;
+CREATE VIEW replica_states AS
+SELECT *, (SELECT CASE WHEN NOT is_archived THEN 'ingest'
+                       WHEN NOT has_all_copies OR has_archive_job THEN 'repack'
+                       WHEN replica.is_eviction_requested AND NOT is_pinned THEN 'eviction_requested'
+                       WHEN (SELECT bool_or(is_available) FROM located_replicas
+                             WHERE file_id = replica.file_id AND replica_id + 0 < replica.replica_id) THEN 'spare'
+                       WHEN is_pinned THEN 'recall' ELSE 'cached' END
+           FROM file_states WHERE file_id = replica.file_id) state
+FROM replicas replica;
 
-CREATE FUNCTION is_pinned(id bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN EXISTS (SELECT FROM stage_files WHERE file_id = id AND state = 'completed');
-END $$;
+-- Returns one row, also for a replica that is not recorded. The planner inlines it in a FROM clause.
+CREATE FUNCTION select_replica_state(id bigint, target_replica_id bigint) RETURNS TABLE (state text) LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT coalesce((SELECT state FROM replica_states WHERE file_id = id AND replica_id + 0 = target_replica_id),
+                  (SELECT 'uploading' FROM uploads WHERE file_id = id AND NOT is_aborted),
+                  (SELECT 'removed' FROM issued_file_ids WHERE incarnation = id >> 36 AND id <= max_file_id), 'unknown')
+  OFFSET 0;
+END;
 
 CREATE FUNCTION notify_replicas(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -98,93 +92,89 @@ BEGIN
           FROM tapes WHERE tape_id = id);
 END $$;
 
--- Creates the file's recall job, or brings its user and its copy up to date. Returns false if it has no tape copy.
--- With is_rerouting the job leaves its copy for an equally good one.
-CREATE FUNCTION queue_recall(file files, is_rerouting boolean DEFAULT false) RETURNS boolean LANGUAGE plpgsql AS $$
+-- Creates the recall job of each file that has a tape copy, or brings its user and its copy up to date. With
+-- is_rerouting a job leaves its copy for an equally good one that can be read.
+CREATE FUNCTION queue_recalls(file_ids bigint[], is_rerouting boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  job recall_jobs;
-  source record;
-  owner record;
+  blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
+  costs jsonb := (SELECT jsonb_object_agg(tape_id, get_read_cost(tape_id))
+                  FROM (SELECT DISTINCT tape_id + 0 tape_id FROM segments WHERE file_id = ANY (file_ids)) used);
 BEGIN
-  SELECT * INTO job FROM recall_jobs WHERE file_id = file.file_id;
-  SELECT tape_id, position INTO source
-  FROM (SELECT *, get_read_cost(tape_id) cost, (tape_id, position) IS NOT DISTINCT FROM (job.tape_id, job.position) is_current
-        FROM tape_copies WHERE file_id = file.file_id) copies
-  ORDER BY NOT is_healthy, is_rerouting AND cost >= 900, is_current = is_rerouting, cost, hashint4(tape_id) LIMIT 1;
-  IF NOT FOUND THEN RETURN false; END IF;
-  -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
-  SELECT request.* INTO owner
-  FROM stage_files, LATERAL (SELECT user_name, file_count, created_at_s FROM stage_requests
-                             WHERE request_id = stage_files.request_id OFFSET 0) request
-  WHERE file_id = file.file_id
-  ORDER BY request.user_name = ANY ((SELECT blocked_users FROM scheduler_state)::text[]), file_count, created_at_s DESC LIMIT 1;
   INSERT INTO recall_jobs AS queued (file_id, tape_id, position, size, created_at_s, user_name, request_file_count)
-  VALUES (file.file_id, source.tape_id, source.position, file.size, get_time(), coalesce(owner.user_name, ''),
-          coalesce(owner.file_count, 1e9))
+  SELECT file_id, tape_id, position, size, get_time(), coalesce(owner.user_name, ''), coalesce(owner.file_count, 1e9)
+  FROM files CROSS JOIN LATERAL (
+    SELECT tape_id, position
+    FROM (SELECT *, (costs->(tape_id::text))::int cost,
+                 (SELECT count(*) > 0 FROM recall_jobs
+                  WHERE file_id = copy.file_id AND tape_id + 0 = copy.tape_id AND position + 0 = copy.position) is_current
+          FROM tape_copies copy WHERE file_id = files.file_id) copies
+    ORDER BY NOT is_healthy, is_rerouting AND cost >= 900, is_current = (is_rerouting AND cost < 900), cost, hashint4(tape_id)
+    LIMIT 1) source
+  -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
+  LEFT JOIN LATERAL (
+    SELECT request.* FROM stage_files, LATERAL (SELECT user_name, file_count, created_at_s FROM stage_requests
+                                                WHERE request_id = stage_files.request_id OFFSET 0) request
+    WHERE file_id = files.file_id ORDER BY request.user_name = ANY (blocked_users), file_count, created_at_s DESC LIMIT 1) owner ON true
+  WHERE file_id = ANY (file_ids)
   ON CONFLICT (file_id) DO UPDATE
   SET tape_id = excluded.tape_id, position = excluded.position, user_name = excluded.user_name,
       request_file_count = excluded.request_file_count,
       created_at_s = CASE queued.user_name WHEN excluded.user_name THEN queued.created_at_s ELSE get_time() END
   WHERE (queued.tape_id, queued.position, queued.user_name, queued.request_file_count)
         <> (excluded.tape_id, excluded.position, excluded.user_name, excluded.request_file_count);
-  RETURN true;
 END $$;
 
--- Creates and removes the jobs, pins and notices that the file's state calls for. Repack, repair and recall are all
+-- Creates and removes the jobs, pins and notices that the files' states call for. Repack, repair and recall are all
 -- this one rule, so it is safe to call at any time. Without may_pin, requests for an unpinned file on disk are left to
--- grant_pins.
-CREATE FUNCTION reconcile_file(id bigint, may_pin boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  file files;
-  pool_ids int[];
-  settled_copy_numbers int[];
-  is_on_disk boolean;  -- Null if it has no replica at all.
-  is_waiting boolean;  -- Null if it has neither a waiting request nor a pin.
-  needs_recall boolean;
+-- grant_pins. Each step is one statement for all files, and is skipped if no file needs it.
+CREATE FUNCTION reconcile_locked_files(file_ids bigint[], may_pin boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE ids record;
 BEGIN
-  SELECT * INTO file FROM files WHERE file_id = id AND size > 0;
-  IF NOT FOUND THEN RETURN; END IF;
-  pool_ids := get_pool_ids(file);
-  SELECT ARRAY(SELECT copy_number FROM tape_copies WHERE file_id = id AND is_healthy AND NOT is_repacking),
-         (SELECT bool_or(is_node_available(node_id)) FROM replicas WHERE file_id = id),
-         (SELECT bool_or(state = 'submitted') FROM stage_files WHERE file_id = id)
-  INTO settled_copy_numbers, is_on_disk, is_waiting;
-
-  IF is_on_disk THEN
-    IF cardinality(settled_copy_numbers) < cardinality(pool_ids) THEN
-      PERFORM queue_archive_jobs(file, pool_ids, settled_copy_numbers);
-    END IF;
-    IF is_waiting AND (may_pin OR is_pinned(id)) THEN
-      UPDATE stage_files SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = get_time() + pin_lifetime_s
-      WHERE file_id = id AND state = 'submitted';
-      UPDATE replicas SET is_eviction_requested = false WHERE file_id = id AND is_eviction_requested;
-    ELSIF is_waiting THEN
-      INSERT INTO pin_waiters SELECT user_name, id, file.size FROM stage_files WHERE file_id = id ON CONFLICT DO NOTHING;
-    END IF;
-  ELSE
-    needs_recall := is_waiting IS NOT NULL OR cardinality(settled_copy_numbers) < cardinality(pool_ids);
+  IF cardinality(file_ids) > 0 IS NOT TRUE THEN RETURN; END IF;
+  SELECT array_agg(file_id) FILTER (WHERE is_on_disk AND lacks_copy) to_archive,
+         array_agg(file_id) FILTER (WHERE is_on_disk AND is_waiting AND can_pin) to_pin,
+         array_agg(file_id) FILTER (WHERE is_on_disk AND is_waiting AND NOT can_pin) to_defer,
+         array_agg(file_id) FILTER (WHERE needs_recall) to_recall,
+         array_agg(file_id) FILTER (WHERE has_recall_job AND NOT needs_recall) to_dequeue,
+         array_agg(file_id) FILTER (WHERE needs_recall AND is_on_disk IS NULL AND NOT has_segment) to_fail,
+         array_agg(file_id) FILTER (WHERE is_on_disk IS NOT NULL) to_notify
+  INTO ids
+  FROM (SELECT file_id, is_on_disk, is_waiting, has_recall_job, may_pin OR is_pinned can_pin,
+               cardinality(settled_copy_numbers) < cardinality(pool_ids) lacks_copy
+        FROM file_states WHERE file_id = ANY (file_ids) AND size > 0 OFFSET 0) state,
+       LATERAL (SELECT is_on_disk IS NOT TRUE AND (is_waiting IS NOT NULL OR lacks_copy) needs_recall,
+                       (SELECT count(*) > 0 FROM segments WHERE file_id = state.file_id) has_segment) derived;
+  IF ids.to_archive IS NOT NULL THEN PERFORM queue_archive_jobs(ids.to_archive); END IF;
+  IF ids.to_pin IS NOT NULL THEN
+    UPDATE stage_files SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = get_time() + pin_lifetime_s
+    WHERE file_id = ANY (ids.to_pin) AND state = 'submitted';
+    UPDATE replicas SET is_eviction_requested = false WHERE file_id = ANY (ids.to_pin) AND is_eviction_requested;
   END IF;
-
-  IF needs_recall IS NOT TRUE THEN
-    DELETE FROM recall_jobs WHERE file_id = id;
-  ELSIF NOT queue_recall(file) AND is_on_disk IS NULL THEN
-    PERFORM fail_stage_files(ARRAY[id], 'the file is lost: it has no replica and no tape copy');
-    DELETE FROM archive_jobs WHERE file_id = id AND mount_id + 0 IS NULL;  -- A mount may have read its job's data already.
+  IF ids.to_defer IS NOT NULL THEN
+    INSERT INTO pin_waiters SELECT user_name, file_id, size FROM stage_files WHERE file_id = ANY (ids.to_defer)
+    ON CONFLICT DO NOTHING;
   END IF;
-  IF is_on_disk IS NOT NULL THEN PERFORM notify_replicas(ARRAY[id]); END IF;
+  IF ids.to_recall IS NOT NULL THEN PERFORM queue_recalls(ids.to_recall); END IF;
+  IF ids.to_dequeue IS NOT NULL THEN DELETE FROM recall_jobs WHERE file_id = ANY (ids.to_dequeue); END IF;
+  IF ids.to_fail IS NOT NULL THEN
+    PERFORM fail_stage_files(ids.to_fail, 'the file is lost: it has no replica and no tape copy');
+    -- A mount may have read its job's data already.
+    DELETE FROM archive_jobs WHERE file_id = ANY (ids.to_fail) AND mount_id + 0 IS NULL;
+  END IF;
+  IF ids.to_notify IS NOT NULL THEN PERFORM notify_replicas(ids.to_notify); END IF;
 END $$;
 
 CREATE FUNCTION reconcile_files(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM reconcile_file(id) FROM unnest(lock_files(file_ids)) id;
+  PERFORM reconcile_locked_files(lock_files(file_ids));
 END $$;
 
-CREATE FUNCTION queue_archive_jobs(file files, pool_ids int[], settled_copy_numbers int[]) RETURNS void
-LANGUAGE plpgsql AS $$
+CREATE FUNCTION queue_archive_jobs(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO archive_jobs (file_id, copy_number, pool_id, size, dataset_id, created_at_s, is_repack)
-  SELECT file.file_id, copy_number, pool_id, file.size, file.dataset_id, get_time(), file.is_archived
-  FROM unnest(pool_ids) WITH ORDINALITY copies (pool_id, copy_number) WHERE copy_number <> ALL (settled_copy_numbers)
+  SELECT file_id, copy_number, pool_id, size, dataset_id, get_time(), is_archived
+  FROM file_states, unnest(pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
+  WHERE file_id = ANY (file_ids) AND copy_number <> ALL (settled_copy_numbers)
   ON CONFLICT DO NOTHING;
 END $$;
 

@@ -16,7 +16,7 @@ BEGIN
     WHEN mount.mount_id IS NOT NULL THEN describe_wait(
       'writing', 'drive %s is writing it to tape %s', (SELECT name FROM drives WHERE drive_id = mount.drive_id),
       (SELECT name FROM tapes WHERE tape_id = mount.tape_id))
-    WHEN get_replica_locations(job.file_id) = '[]' THEN describe_wait('no_replica', 'no live buffer node has the file; see `fta node ls`')
+    WHEN (SELECT is_on_disk IS NOT TRUE FROM file_states WHERE file_id = job.file_id) THEN describe_wait('no_replica', 'no live buffer node has the file; see `fta node ls`')
     WHEN job.retry_at_s IS NOT NULL THEN describe_wait(
       'deferred', 'reading it from the buffer failed %s times; it is queued again shortly', job.attempt_count::text)
     WHEN library_ids = '{}' THEN describe_wait('no_tape', 'pool %s has no writable tape with room for it; see `fta tape add`', pool)
@@ -68,6 +68,6 @@ BEGIN
       UNION ALL SELECT 'recall', created_at_s, explain_recall_job(recall_jobs) FROM recall_jobs WHERE file_id = id
       UNION ALL SELECT 'pin', (SELECT created_at_s FROM stage_requests WHERE request_id = stage_files.request_id), describe_wait(
         'no_pin_budget', 'it is on disk, but pins fill the recall share, or the share of %s; release files that have been read', user_name)
-      FROM stage_files WHERE file_id = id AND state = 'submitted' AND get_replica_locations(id) <> '[]') jobs
+      FROM stage_files WHERE file_id = id AND state = 'submitted' AND (SELECT is_on_disk FROM file_states WHERE file_id = id)) jobs
     ORDER BY job));
 END $$;

@@ -65,7 +65,7 @@ BEGIN
       'written_bytes', round((counters->'tape_written_bytes')::numeric),
       'damaged_copy_count', (SELECT count(*) FROM damaged_segments),
       'lost_file_count', (SELECT count(DISTINCT file_id) FROM (SELECT * FROM damaged_segments LIMIT 5000) damaged
-                          WHERE (SELECT get_locality(files) FROM files WHERE file_id = damaged.file_id) = 'lost'),
+                          WHERE get_locality(damaged.file_id) = 'lost'),
       'pools', jsonb_agg(jsonb_build_object(
         'name', name, 'tape_count', tape_count, 'scratch_tape_count', scratch_tape_count, 'free_bytes', free_bytes,
         'archive_jobs', (SELECT sum(job_count) FROM queue_totals WHERE kind IN ('archive', 'repack_archive', 'held_archive')

@@ -2,12 +2,12 @@
 
 -- The path for a segment's header, or null if the file is deleted. Moving a directory can take the paths below it beyond
 -- the limits of common/path.h, for which the largest file leaves no room on a tape.
-CREATE FUNCTION get_header_path(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
-DECLARE path text := get_path(id);
-BEGIN
-  RETURN CASE WHEN octet_length(path) > 4096 OR split_part(path, '/', 66) <> ''
-              THEN format('/long-paths/%s/%s', id, get_base_name(path)) ELSE path END;
-END $$;
+CREATE FUNCTION select_header_path(id bigint) RETURNS TABLE (header_path text) LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT CASE WHEN octet_length(path) > 4096 OR split_part(path, '/', 66) <> ''
+              THEN format('/long-paths/%s/%s', id, get_base_name(path)) ELSE path END
+  FROM select_path(id);
+END;
 
 CREATE FUNCTION claim_archive_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET enable_sort = off AS $$
 DECLARE
@@ -26,8 +26,13 @@ DECLARE
   is_complete boolean;
   is_tape_full boolean := false;
   oldest archive_jobs;
-  job archive_jobs;
-  path text;
+  -- A cursor locks only the rows that are fetched, and passes each index entry once.
+  dataset_jobs CURSOR FOR
+    SELECT file_id, copy_number, size, (SELECT header_path FROM select_header_path(file_id)) path FROM archive_jobs
+    WHERE dataset_id = dataset AND pool_id + 0 = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
+    ORDER BY created_at_s + 0 FOR UPDATE SKIP LOCKED;
+  job record;
+  claimed_ids bigint[];
   job_bytes float8;
 BEGIN
   IF mount.mount_id IS NULL THEN RETURN fail_fenced('mount'); END IF;
@@ -42,15 +47,13 @@ BEGIN
     IF dataset IS NULL OR get_time() - oldest.created_at_s > (request->'max_bypass_s')::float8 THEN
       dataset := oldest.dataset_id;
     END IF;
+    claimed_ids := '{}';
+    OPEN dataset_jobs;
     LOOP
-      SELECT * INTO job FROM archive_jobs
-      WHERE dataset_id = dataset AND pool_id + 0 = pool AND is_repack = mount.is_repack AND mount_id IS NULL
-            AND retry_at_s IS NULL
-      ORDER BY created_at_s + 0 LIMIT 1 FOR UPDATE SKIP LOCKED;
+      FETCH dataset_jobs INTO job;
       EXIT WHEN NOT FOUND;
-      path := get_header_path(job.file_id);
-      job_bytes := job.size * (1 + framing_ratio) + framing_bytes + 2 * octet_length(path);
-      IF path IS NULL THEN
+      job_bytes := job.size * (1 + framing_ratio) + framing_bytes + 2 * octet_length(job.path);
+      IF job.path IS NULL THEN
         DELETE FROM archive_jobs WHERE file_id = job.file_id AND copy_number = job.copy_number;
         claimed_count := claimed_count + 1;  -- Bounds the transaction while a large delete is being purged.
       ELSIF job_bytes > free_bytes AND job_bytes > blank_bytes THEN  -- It needs a larger tape, and must block no other job.
@@ -62,8 +65,7 @@ BEGIN
         free_bytes := free_bytes - job_bytes;
         is_tape_full := free_bytes < 0;
         IF NOT is_tape_full THEN
-          UPDATE archive_jobs SET mount_id = mount.mount_id, claim_id = claim
-          WHERE file_id = job.file_id AND copy_number = job.copy_number;
+          claimed_ids := claimed_ids || job.file_id;
           claimed_bytes := claimed_bytes + job.size;
           claimed_count := claimed_count + 1;
         END IF;
@@ -71,14 +73,17 @@ BEGIN
       is_complete := is_tape_full OR claimed_count >= max_file_count;
       EXIT WHEN is_complete;
     END LOOP;
+    CLOSE dataset_jobs;
+    -- A file has at most one copy in a pool.
+    UPDATE archive_jobs SET mount_id = mount.mount_id, claim_id = claim WHERE file_id = ANY (claimed_ids) AND pool_id + 0 = pool;
     is_complete := is_complete OR claimed_bytes >= greatest((request->'min_bytes')::bigint, 1);
     dataset := NULL;
   END LOOP;
   RETURN jsonb_build_object('is_tape_full', is_tape_full, 'jobs', ARRAY(
-    SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'path', get_header_path(file_id), 'size', size,
-                              'adler32', (SELECT adler32 FROM files WHERE file_id = claimed.file_id),
-                              'dataset_id', dataset_id, 'attempt_count', attempt_count,
-                              'replicas', get_replica_locations(file_id))
+    SELECT (SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'path', header_path, 'size', size,
+                                      'adler32', adler32, 'dataset_id', dataset_id, 'attempt_count', attempt_count,
+                                      'replicas', replica_locations)
+            FROM file_states, select_header_path(file_id) WHERE file_id = claimed.file_id)
     FROM (SELECT * FROM archive_jobs WHERE mount_id = mount.mount_id AND claim_id = claim OFFSET 0) claimed
     ORDER BY min(created_at_s) OVER (PARTITION BY dataset_id), dataset_id, created_at_s, file_id));
 END $$;
@@ -111,32 +116,44 @@ BEGIN
     FROM jsonb_path_query(requests, '$[*].segments[*]') segment));
 END $$;
 
--- Precondition: the file is locked. Finishes the job and swaps the copy in. Returns false if the job is gone.
-CREATE FUNCTION record_segment(mount mounts, segment jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE TYPE written_segment AS (file_id bigint, copy_number smallint, "position" bigint, length bigint, size bigint, adler32 bigint);
+
+-- Precondition: the files are locked. Finishes the mount's jobs and swaps their copies in. Returns the segments that
+-- had a job; the others are dead bytes.
+CREATE FUNCTION swap_in_segments(mount mounts, written written_segment[]) RETURNS written_segment[] LANGUAGE plpgsql AS $$
 DECLARE
-  id bigint := segment->>'file_id';
-  number smallint := segment->>'copy_number';
-  file files;
-  old_tape_id int;
+  file_ids bigint[] := ARRAY(SELECT file_id FROM unnest(written));
+  live written_segment[];
+  replaced record;
+  ids record;
 BEGIN
-  DELETE FROM archive_jobs WHERE file_id = id AND copy_number = number AND mount_id + 0 = mount.mount_id;
-  IF NOT FOUND THEN RETURN false; END IF;
-  SELECT * INTO STRICT file FROM files
-  WHERE file_id = id AND size = (segment->'size')::bigint AND adler32 = (segment->'adler32')::bigint;
-  DELETE FROM segments WHERE file_id = id AND copy_number = number RETURNING tape_id INTO old_tape_id;
-  IF FOUND THEN PERFORM book_dead_segments(ARRAY[old_tape_id], ARRAY[file.size], get_time()); END IF;
+  WITH finished AS (DELETE FROM archive_jobs WHERE file_id = ANY (file_ids) AND mount_id + 0 = mount.mount_id
+                    AND ((file_id, copy_number) IN (SELECT file_id, copy_number FROM unnest(written))) IS TRUE
+                    RETURNING file_id, copy_number)
+  SELECT array_agg(segment), array_agg((segment).file_id) INTO live, file_ids
+  FROM (SELECT DISTINCT ON (file_id, copy_number) segment FROM unnest(written) segment
+        WHERE ((file_id, copy_number) IN (TABLE finished)) IS TRUE ORDER BY file_id, copy_number, position) matched;
+  IF EXISTS (SELECT FROM unnest(live) segment
+             WHERE (SELECT (size, adler32) = (segment.size, segment.adler32) FROM files WHERE file_id = segment.file_id) IS NOT TRUE) THEN
+    RAISE 'a segment of mount % does not match the size and Adler-32 of its file', mount.mount_id;
+  END IF;
+  WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids)
+                   AND ((file_id, copy_number) IN (SELECT file_id, copy_number FROM unnest(live))) IS TRUE RETURNING file_id, tape_id)
+  SELECT array_agg(tape_id) tape_ids, array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO replaced FROM removed;
+  PERFORM book_dead_segments(replaced.tape_ids, replaced.sizes, get_time());
   INSERT INTO segments (file_id, copy_number, tape_id, position, length)
-  VALUES (id, number, mount.tape_id, (segment->'position')::bigint, (segment->'length')::bigint);
-  IF NOT file.is_archived AND (SELECT count(*) FROM segments WHERE file_id = id) = cardinality(get_pool_ids(file)) THEN
-    UPDATE files SET is_archived = true WHERE file_id = id RETURNING * INTO file;
-  END IF;
-  IF EXISTS (SELECT FROM recall_jobs WHERE file_id = id) OR EXISTS (SELECT FROM stage_files WHERE file_id = id)
-     OR (NOT file.is_archived AND get_replica_locations(id) = '[]') THEN
-    PERFORM reconcile_file(id);
-  ELSIF file.is_archived THEN
-    PERFORM notify_replicas(ARRAY[id]);
-  END IF;
-  RETURN true;
+  SELECT file_id, copy_number, mount.tape_id, position, length FROM unnest(live);
+  UPDATE files SET is_archived = true
+  WHERE file_id = ANY (file_ids) AND NOT is_archived
+        AND (SELECT count(*) FROM segments WHERE file_id = files.file_id)
+            = (SELECT cardinality(pool_ids) FROM storage_classes WHERE class_id = files.class_id);
+  SELECT array_agg(file_id) FILTER (WHERE needs_reconcile) to_reconcile,
+         array_agg(file_id) FILTER (WHERE is_archived AND NOT needs_reconcile) to_notify
+  INTO ids FROM (SELECT file_id, is_archived,
+                        has_recall_job OR is_waiting IS NOT NULL OR (NOT is_archived AND is_on_disk IS NOT TRUE) needs_reconcile
+                 FROM file_states WHERE file_id = ANY (file_ids) OFFSET 0) state;
+  PERFORM reconcile_locked_files(ids.to_reconcile), notify_replicas(ids.to_notify);
+  RETURN live;
 END $$;
 
 CREATE FUNCTION record_segments(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -144,6 +161,7 @@ DECLARE
   mount mounts := lock_mount(request);
   start_position bigint := request->>'start_position';
   new_end_position bigint := request->>'end_position';
+  written written_segment[] := ARRAY(SELECT jsonb_populate_recordset(NULL::written_segment, request->'segments'));
   tape tapes;
   total record;
 BEGIN
@@ -158,13 +176,11 @@ BEGIN
   IF start_position = 0 THEN  -- The label has replaced the previous generation.
     UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, verified_at_s = get_time() WHERE tape_id = tape.tape_id;
   END IF;
-  SELECT count(*) segment_count, count(*) FILTER (WHERE is_live) live_count,
-         coalesce(sum(size) FILTER (WHERE is_live), 0) live_bytes, coalesce(sum(size) FILTER (WHERE NOT is_live), 0) dead_bytes
-  INTO total
-  FROM (SELECT (segment->'size')::bigint size, record_segment(mount, segment) is_live
-        FROM jsonb_array_elements(request->'segments') segment OFFSET 0) recorded;
+  SELECT count(*) live_count, coalesce(sum(size), 0) live_bytes,
+         (SELECT coalesce(sum(size), 0) FROM unnest(written)) - coalesce(sum(size), 0) dead_bytes
+  INTO total FROM unnest(swap_in_segments(mount, written));
   UPDATE tapes SET end_position = new_end_position, last_file_id = (request->'segments'->-1->>'file_id')::bigint,
-                   is_scratch = is_scratch AND total.segment_count = 0, live_file_count = live_file_count + total.live_count,
+                   is_scratch = is_scratch AND cardinality(written) = 0, live_file_count = live_file_count + total.live_count,
                    live_bytes = live_bytes + total.live_bytes, dead_bytes = dead_bytes + total.dead_bytes,
                    oldest_delete_at_s = least(oldest_delete_at_s, CASE WHEN total.dead_bytes > 0 THEN get_time() END)
   WHERE tape_id = tape.tape_id;

@@ -1,16 +1,15 @@
 -- The read-only operations of namespace_operations.h.
 
 CREATE FUNCTION describe_entry(entry entries) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE file files;
 BEGIN
   IF entry.is_directory THEN
     RETURN jsonb_build_object('name', entry.name, 'is_directory', true, 'created_at_s', entry.created_at_s,
                               'is_protected', entry.is_protected,
                               'storage_class', (SELECT name FROM storage_classes WHERE class_id = entry.class_id));
   END IF;
-  SELECT * INTO file FROM files WHERE file_id = entry.entry_id;
-  RETURN jsonb_build_object('name', entry.name, 'created_at_s', entry.created_at_s, 'file_id', file.file_id,
-                            'size', file.size, 'adler32', file.adler32, 'locality', get_locality(file));
+  RETURN (SELECT jsonb_build_object('name', entry.name, 'created_at_s', entry.created_at_s, 'file_id', file_id, 'size', size,
+                                    'adler32', adler32, 'locality', locality)
+          FROM file_states WHERE file_id = entry.entry_id);
 END $$;
 
 CREATE FUNCTION look_up_entry(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -24,8 +23,8 @@ BEGIN
   ELSIF get_path(id) IS NULL THEN
     RETURN fail('not_found', format('file %s has been deleted', id));
   END IF;
-  SELECT describe_entry(entries) || jsonb_build_object('replicas', get_replica_locations(id)) INTO description
-  FROM entries WHERE entry_id = id;
+  SELECT describe_entry(entries) || jsonb_build_object('replicas', (SELECT replica_locations FROM file_states WHERE file_id = id))
+  INTO description FROM entries WHERE entry_id = id;
   IF is_file_id(id) AND (request->'include_tape_copies')::boolean THEN
     description := description || jsonb_build_object(
       'storage_class', (SELECT name FROM storage_classes WHERE class_id = (SELECT class_id FROM files WHERE file_id = id)),
@@ -40,7 +39,7 @@ END $$;
 
 CREATE FUNCTION get_localities(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('locality', (SELECT get_locality(files) FROM files WHERE file_id = id),
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('locality', (SELECT locality FROM file_states WHERE file_id = id),
                                                        'is_directory', NOT is_file_id(id))), '[]')
           FROM unnest(resolve_paths(to_text_array(request->'paths'))) id);
 END $$;

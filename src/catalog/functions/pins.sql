@@ -16,17 +16,19 @@ END $$;
 CREATE FUNCTION pin_within_budget(file_ids bigint[], owner text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   budget_bytes float8;
-  file record;
+  ids record;
 BEGIN
   -- Concurrent calls would each spend the same budget. Calls for under 1% of the limit need not wait.
   IF (SELECT sum(size) FROM files WHERE file_id = ANY (file_ids)) > (SELECT pin_limit_bytes / 100 FROM scheduler_state) THEN
     PERFORM pg_advisory_xact_lock(3, 0);
   END IF;
   budget_bytes := get_pin_budget(owner);
-  FOR file IN SELECT file_id, size FROM files WHERE file_id = ANY (file_ids) LOOP
-    PERFORM reconcile_file(file.file_id, budget_bytes > 0);
-    IF is_pinned(file.file_id) THEN budget_bytes := budget_bytes - file.size; END IF;
-  END LOOP;
+  SELECT array_agg(file_id) FILTER (WHERE earlier_bytes < budget_bytes) within_budget,
+         array_agg(file_id) FILTER (WHERE earlier_bytes >= budget_bytes) over_budget
+  INTO ids FROM (SELECT file_id, coalesce(sum(size) FILTER (WHERE is_on_disk) OVER earlier, 0) earlier_bytes
+                 FROM file_states WHERE file_id = ANY (file_ids)
+                 WINDOW earlier AS (ORDER BY file_id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)) totals;
+  PERFORM reconcile_locked_files(ids.within_budget, true), reconcile_locked_files(ids.over_budget);
 END $$;
 
 -- See maintenance_operations.h. Each call serves one of the waiting users who have budget.

@@ -1,18 +1,17 @@
 -- The operations of tape_operations.h that read and verify mounts use.
 
-CREATE FUNCTION describe_segment(segment segments) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (SELECT jsonb_build_object('file_id', file_id, 'copy_number', segment.copy_number, 'position', segment.position,
-                                    'length', segment.length, 'size', size, 'adler32', adler32, 'is_damaged', segment.is_damaged)
-          FROM files WHERE file_id = segment.file_id);
-END $$;
+CREATE VIEW described_segments AS
+SELECT *, (SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'position', position, 'length', length,
+                                     'size', size, 'adler32', adler32, 'is_damaged', is_damaged)
+           FROM files WHERE file_id = segments.file_id) description
+FROM segments;
 
 CREATE FUNCTION list_segments(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   id int := request->>'tape_id';
   start_position bigint := request->>'start_position';
 BEGIN
-  RETURN to_jsonb(ARRAY(SELECT describe_segment(segments) FROM segments WHERE tape_id = id AND position >= start_position
+  RETURN to_jsonb(ARRAY(SELECT description FROM described_segments WHERE tape_id = id AND position >= start_position
                         ORDER BY position LIMIT (request->>'limit')::int));
 END $$;
 
@@ -31,7 +30,7 @@ BEGIN
   END IF;
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('space_class', CASE user_name WHEN '' THEN 'repack' ELSE 'recall' END, 'segment', (
-             SELECT describe_segment(segments) FROM segments
+             SELECT description FROM described_segments
              WHERE file_id = job.file_id AND tape_id + 0 = id AND position + 0 = job.position))
     FROM recall_jobs job WHERE tape_id = id AND position >= start_position AND user_name <> ALL (blocked_users)
                                AND request_file_count <= coalesce(max_file_count, request_file_count)
@@ -59,8 +58,8 @@ BEGIN
       UPDATE segments SET is_damaged = true WHERE file_id = file.file_id AND copy_number = segment.copy_number;
       PERFORM start_sweep(mount.tape_id);
     END IF;
-    IF failure_count IS NOT NULL THEN PERFORM queue_recall(file, true); END IF;
-    PERFORM reconcile_file(file.file_id);
+    IF failure_count IS NOT NULL THEN PERFORM queue_recalls(ARRAY[file.file_id], true); END IF;
+    PERFORM reconcile_locked_files(ARRAY[file.file_id]);
   END IF;
   IF failure_count >= 6 THEN
     DELETE FROM recall_jobs WHERE file_id = file.file_id;

@@ -6,7 +6,7 @@ DECLARE own_domain text := (SELECT failure_domain FROM nodes WHERE node_id = nod
 BEGIN
   RETURN NOT EXISTS (SELECT FROM replicas WHERE file_id = id AND is_node_available(node_id)
                                                 AND (SELECT failure_domain <> own_domain FROM nodes WHERE node_id = replicas.node_id))
-         AND (NOT (SELECT is_archived FROM files WHERE file_id = id) OR count_healthy_copies(id) = 0);
+         AND (SELECT NOT is_archived OR healthy_copy_count = 0 FROM file_states WHERE file_id = id);
 END $$;
 
 CREATE FUNCTION poll_replica_notices(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -20,15 +20,14 @@ BEGIN
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('notice_id', notice_id, 'replica_id', replica_id, 'file_id', file_id, 'state', state,
                               'needs_copy', state IN ('ingest', 'repack') AND needs_copy(file_id, node))
-    FROM (SELECT *, get_replica_state(file_id, replica_id) state FROM replica_notices
-          WHERE node_id = node AND notice_id NOT IN (SELECT unnest(deferred_ids))
-          ORDER BY notice_id LIMIT (request->>'limit')::int) notices));
+    FROM (SELECT * FROM replica_notices WHERE node_id = node AND notice_id NOT IN (SELECT unnest(deferred_ids))
+          ORDER BY notice_id LIMIT (request->>'limit')::int) notices, select_replica_state(file_id, replica_id)));
 END $$;
 
 CREATE FUNCTION get_replica_states(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN to_jsonb(ARRAY(SELECT get_replica_state((replica->'file_id')::bigint, (replica->'replica_id')::bigint)
-                        FROM jsonb_array_elements(request->'replicas') replica));
+  RETURN to_jsonb(ARRAY(SELECT (SELECT state FROM select_replica_state(file_id, replica_id))
+                        FROM jsonb_to_recordset(request->'replicas') listed (file_id bigint, replica_id bigint)));
 END $$;
 
 -- R7: records the unrecorded replicas of live files that have no other readable copy, as on a disk that returns after
@@ -38,10 +37,10 @@ DECLARE id bigint;
 BEGIN
   FOREACH id IN ARRAY lock_files(ARRAY(SELECT unnest(file_ids)
                                        EXCEPT SELECT file_id FROM replicas WHERE file_id = ANY (file_ids) AND node_id + 0 = node)) LOOP
-    CONTINUE WHEN get_path(id) IS NULL OR count_healthy_copies(id) > 0
+    CONTINUE WHEN get_path(id) IS NULL OR (SELECT healthy_copy_count > 0 FROM file_states WHERE file_id = id)
                   OR EXISTS (SELECT FROM replicas WHERE file_id = id AND (node_id = node OR is_node_available(node_id)));
     INSERT INTO replicas (file_id, replica_id, node_id) VALUES (id, replica_ids[array_position(file_ids, id)], node);
-    PERFORM reconcile_file(id);
+    PERFORM reconcile_locked_files(ARRAY[id]);
   END LOOP;
 END $$;
 
@@ -92,37 +91,36 @@ BEGIN
   RETURN '{}';
 END $$;
 
-CREATE FUNCTION lock_for_publish_replica(requests jsonb) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  PERFORM lock_incarnation(requests->0);
-  PERFORM lock_files(select_ids(requests, '$[*].file_id'));
-END $$;
-
-CREATE FUNCTION publish_replica(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- A replica that is not recorded, because its file is deleted or already on the node, gets the order to unlink it.
+CREATE FUNCTION publish_replica_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
-  node int := lock_incarnation(request);
-  id bigint := request->>'file_id';
-  new_replica_id bigint := request->>'replica_id';
-  file files;
+  node int := lock_incarnation(requests->0);  -- A batch comes from one process.
+  result record;
 BEGIN
-  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
-  SELECT * INTO file FROM files WHERE file_id = id FOR UPDATE;
-  IF (file.size, file.adler32) <> ((request->'size')::bigint, (request->'adler32')::bigint) THEN
-    RETURN fail('digest_mismatch', format('replica %s does not match the size and Adler-32 of file %s', new_replica_id, id));
-  END IF;
-  IF get_path(id) IS NULL THEN
-    DELETE FROM recall_jobs WHERE file_id = id;
-  ELSE
-    INSERT INTO replicas (file_id, replica_id, node_id) SELECT id, new_replica_id, node
-    WHERE NOT EXISTS (SELECT FROM replicas WHERE file_id = id AND node_id + 0 = node);
-    IF FOUND THEN
-      PERFORM reconcile_file(id, true);
-      RETURN '{}';
-    END IF;
-    PERFORM reconcile_file(id, true);
-  END IF;
-  INSERT INTO replica_notices (replica_id, file_id, node_id) VALUES (new_replica_id, id, node);
-  RETURN '{}';
+  IF node IS NULL THEN RETURN array_fill(fail_fenced('incarnation'), ARRAY[jsonb_array_length(requests)]); END IF;
+  PERFORM lock_files(select_ids(requests, '$[*].file_id'));
+  WITH offers AS (
+    SELECT offer.*, path IS NOT NULL is_live,
+           (SELECT (size, adler32) <> (offer.size, offer.adler32) FROM files WHERE file_id = offer.file_id) IS NOT TRUE is_valid
+    FROM ROWS FROM (jsonb_to_recordset(requests) AS (file_id bigint, replica_id bigint, size bigint, adler32 bigint))
+         WITH ORDINALITY offer, select_path(offer.file_id)
+  ), added AS (
+    INSERT INTO replicas (file_id, replica_id, node_id)
+    SELECT DISTINCT ON (file_id) file_id, replica_id, node FROM offers
+    WHERE is_valid AND is_live AND (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND node_id + 0 = node)
+    RETURNING replica_id
+  ), notices AS (
+    INSERT INTO replica_notices (replica_id, file_id, node_id)
+    SELECT replica_id, file_id, node FROM offers WHERE is_valid AND replica_id NOT IN (TABLE added)
+  )
+  SELECT array_agg(file_id) FILTER (WHERE is_valid AND is_live) live_ids,
+         array_agg(file_id) FILTER (WHERE is_valid AND NOT is_live) deleted_ids,
+         array_agg(CASE WHEN is_valid THEN '{}' ELSE fail('digest_mismatch', format(
+           'replica %s does not match the size and Adler-32 of file %s', replica_id, file_id)) END ORDER BY ordinality) responses
+  INTO result FROM offers;
+  IF result.deleted_ids IS NOT NULL THEN DELETE FROM recall_jobs WHERE file_id = ANY (result.deleted_ids); END IF;
+  PERFORM reconcile_locked_files(result.live_ids, true);
+  RETURN result.responses;
 END $$;
 
 CREATE FUNCTION evict_replicas(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -135,11 +133,10 @@ BEGIN
   PERFORM lock_files(file_ids);
   DELETE FROM replicas
   WHERE file_id = ANY (file_ids) AND node_id + 0 = node AND replica_id + 0 = ANY (replica_ids)
-        AND get_replica_state(file_id, replica_id) IN ('cached', 'spare', 'eviction_requested');
+        AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested');
   INSERT INTO replica_notices (replica_id, file_id, node_id) SELECT *, node FROM unnest(replica_ids, file_ids);
   -- A request that waited for pin budget may now need a recall.
-  PERFORM reconcile_file(id)
-  FROM unnest(ARRAY(SELECT DISTINCT file_id FROM stage_files WHERE file_id = ANY (file_ids) AND state = 'submitted')) id;
+  PERFORM reconcile_locked_files(ARRAY(SELECT file_id FROM stage_files WHERE file_id = ANY (file_ids) AND state = 'submitted'));
   -- A spare replica elsewhere may now be the only one.
   INSERT INTO replica_notices (replica_id, file_id, node_id)
   SELECT replica_id, file_id, node_id FROM replicas WHERE file_id = ANY (file_ids) AND node_id <> node

@@ -97,18 +97,17 @@ BEGIN
   ON CONFLICT DO NOTHING;
 END $$;
 
-CREATE FUNCTION reroute_recalls(id int) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION reroute_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
+  id int := request->>'tape_id';
   file_ids bigint[] := ARRAY(SELECT file_id FROM recall_jobs job
                              WHERE tape_id = id AND (SELECT count(*) FROM segments WHERE file_id = job.file_id) > 1
                              ORDER BY position LIMIT 2000);
-  file files;
 BEGIN
-  FOR file IN SELECT * FROM files WHERE file_id = ANY (file_ids) FOR UPDATE SKIP LOCKED LOOP
-    IF EXISTS (SELECT FROM recall_jobs WHERE file_id = file.file_id AND tape_id + 0 = id) THEN
-      PERFORM queue_recall(file, true);
-    END IF;
-  END LOOP;
+  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  file_ids := ARRAY(SELECT file_id FROM files WHERE file_id = ANY (file_ids) FOR UPDATE SKIP LOCKED);
+  PERFORM queue_recalls(ARRAY(SELECT file_id FROM recall_jobs WHERE file_id = ANY (file_ids) AND tape_id + 0 = id), true);
+  RETURN '{}';
 END $$;
 
 CREATE FUNCTION apply_decisions(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -129,7 +128,6 @@ BEGIN
     UPDATE libraries SET read_cost = (cost->'read_cost')::int
     WHERE library_id = (cost->'library_id')::int AND read_cost <> (cost->'read_cost')::int;
   END LOOP;
-  PERFORM reroute_recalls(id::int) FROM unnest(select_ids(request, '$.rerouted_tape_ids[*]')) id;
   UPDATE mounts SET should_stop = true
   WHERE mount_id = ANY (ARRAY(SELECT mount_id FROM mounts WHERE mount_id = ANY (stopped_ids) FOR UPDATE SKIP LOCKED));
   PERFORM start_repack(id) FROM unnest(ARRAY(SELECT tape_id FROM tapes WHERE tape_id = ANY (repack_ids) FOR UPDATE SKIP LOCKED)) id;

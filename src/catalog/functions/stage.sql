@@ -18,7 +18,7 @@ BEGIN
               WHEN request->>'user' NOT IN ('', owner) THEN fail('permission_denied', 'the stage request belongs to another user') END;
 END $$;
 
--- Precondition: the files are locked and have waiting requests of `owner`. Does what reconcile_file would, in one
+-- Precondition: the files are locked and have waiting requests of `owner`. Does what reconcile_files would, in one
 -- insert for the files that are only on tape and not yet queued. Each tape's cost is read once, so that the files of a
 -- request stay on the same copies.
 CREATE FUNCTION queue_staged_files(file_ids bigint[], owner text, file_count bigint) RETURNS void LANGUAGE plpgsql AS $$
@@ -103,14 +103,14 @@ DECLARE
 BEGIN
   UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL, finished_at_s = coalesce(finished_at_s, get_time()),
                          state = CASE state WHEN 'submitted' THEN 'cancelled' ELSE state END
-  WHERE request_id = id AND path_key = ANY (path_keys) AND coalesce(file_id, 0) = ANY (file_ids);
+  WHERE request_id = id AND path_key = ANY (path_keys) AND (file_id IN (SELECT unnest(file_ids))) IS TRUE;
   PERFORM finish_pins(file_ids);
 END $$;
 
 -- Precondition: the files are locked, and some of their pins or waiting requests have ended.
 CREATE FUNCTION finish_pins(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM reconcile_file(id) FROM unnest(ARRAY(SELECT file_id FROM recall_jobs WHERE file_id = ANY (file_ids))) id;
+  PERFORM reconcile_locked_files(ARRAY(SELECT file_id FROM recall_jobs WHERE file_id = ANY (file_ids)));
   PERFORM notify_replicas(file_ids);
 END $$;
 
@@ -158,8 +158,8 @@ BEGIN
   UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL
   WHERE file_id = ANY (file_ids) AND state = 'completed' AND request->>'user' IN ('', user_name);
   UPDATE replicas SET is_eviction_requested = true
-  WHERE file_id = ANY (file_ids) AND NOT is_pinned(file_id)
-        AND get_replica_state(file_id, replica_id) IN ('cached', 'spare', 'eviction_requested');
+  WHERE file_id = ANY (file_ids) AND NOT (SELECT is_pinned FROM file_states WHERE file_id = replicas.file_id)
+        AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested');
   GET DIAGNOSTICS eviction_count = ROW_COUNT;
   PERFORM finish_pins(file_ids);
   RETURN count_items(eviction_count);

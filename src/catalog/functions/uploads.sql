@@ -98,7 +98,7 @@ BEGIN
   IF file.size > 0 THEN
     DELETE FROM uploads WHERE file_id = file.file_id;
     INSERT INTO replicas (file_id, replica_id, node_id) SELECT file.file_id, * FROM unnest(upload.replica_ids, upload.node_ids);
-    PERFORM queue_archive_jobs(file, get_pool_ids(file), '{}');
+    PERFORM queue_archive_jobs(ARRAY[file.file_id]);
     -- The repair of a node that expired before this upload began has not seen these replicas.
     IF EXISTS (SELECT FROM unnest(upload.node_ids) id WHERE NOT is_node_available(id)) THEN
       PERFORM notify_replicas(ARRAY[file.file_id]);
