@@ -8,7 +8,7 @@
 namespace fta::catalog {
 namespace {
 
-constexpr size_t kMaxBatchRequestCount = 128;
+constexpr size_t kMaxBatchRequestCount = 512;
 constexpr size_t kMaxBatchBytes = 1 << 20;
 // With two, one batch executes while the other waits for the standby.
 constexpr int kMaxConcurrentBatchCount = 2;

@@ -40,9 +40,7 @@ bool Attempt::follow_redirect(const http::Response& response) {
 
 Transport::Transport(ClientOptions options)
     : options_(std::move(options)),
-      http_client_({.io_timeout_s = options_.attempt_timeout_s,
-                    .tls_ca_file = options_.ca_file,
-                    .max_idle_connections_per_host = 256}),
+      http_client_({.io_timeout_s = options_.attempt_timeout_s, .tls_ca_file = options_.ca_file}),
       next_endpoint_index_(draw_fraction() * options_.endpoints.size()),
       avoided_until_s_(options_.endpoints.size()) {
   FTA_CHECK(!options_.endpoints.empty());

@@ -15,7 +15,7 @@ struct ClientOptions {
   double io_timeout_s = 60;  // Without progress.
   std::string bearer_token;  // Sent with each request that has no Authorization header.
   std::string tls_ca_file;   // PEM. Empty for the system's authorities.
-  size_t max_idle_connections_per_host = 64;
+  size_t max_idle_connections_per_host = 512;
 };
 
 struct ClientRequest {

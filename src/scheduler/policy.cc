@@ -10,7 +10,7 @@
 namespace fta::scheduler {
 namespace {
 
-constexpr size_t kMaxReroutedTapes = 4;  // Per tick. Each moves up to 2,000 jobs in the leader's transaction.
+constexpr size_t kMaxReroutedTapes = 4;  // Per tick. Each moves up to 2,000 jobs.
 constexpr int kUnusableLibraryCost = 1000;
 constexpr int kMaxLoadCost = 19;  // Under the catalog's discount for a tape that already has a queue.
 

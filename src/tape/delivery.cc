@@ -11,12 +11,12 @@ Error make_buffer_error(const Error& error) { return {ErrorCode::unavailable, "b
 
 }  // namespace
 
-Delivery::Delivery(buffer::ReplicaClient& replicas, const catalog::RecallJob& job) : job_(job) {
-  result_ = std::async(std::launch::async, [this, &replicas] {
+Delivery::Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, const catalog::RecallJob& job) : job_(job) {
+  result_ = workers.start_task(std::packaged_task<Status()>([this, &replicas] {
     Status status = deliver(replicas);
     if (!status) records_.abort(status.error());
     return status;
-  });
+  }));
 }
 
 Delivery::~Delivery() {

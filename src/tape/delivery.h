@@ -1,4 +1,4 @@
-// Brings one recalled file to a buffer node, on a thread of its own, so that the drive only moves raw bytes.
+// Brings one recalled file to a buffer node, on a worker thread, so that the drive only moves raw bytes.
 #pragma once
 
 #include <future>
@@ -6,6 +6,7 @@
 #include "buffer/replica_client.h"
 #include "catalog/tape_operations.h"
 #include "tape/chunk_queue.h"
+#include "tape/worker_pool.h"
 
 namespace fta::tape {
 
@@ -13,7 +14,7 @@ namespace fta::tape {
 // published. Destruction abandons the bytes that are not yet decoded.
 class Delivery {
  public:
-  Delivery(buffer::ReplicaClient& replicas, const catalog::RecallJob& job);
+  Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, const catalog::RecallJob& job);
   ~Delivery();
 
   const catalog::RecallJob& job() const { return job_; }

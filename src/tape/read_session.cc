@@ -14,7 +14,8 @@ namespace {
 using catalog::DriveActivity;
 using catalog::RecallJob;
 
-constexpr int kJobPageSize = 500;
+constexpr int kMinJobPageSize = 48;
+constexpr int kMaxJobPageSize = 500;
 constexpr double kJobRefreshIntervalS = 1;
 constexpr size_t kMaxDeliveryCount = 16;
 constexpr size_t kMaxFailedFileCount = 1000;
@@ -59,7 +60,9 @@ class ReadSession {
     static_cast<void>(delivery.wait_for_result());  // collect_deliveries handles the result.
   }
 
+  // Each refresh discards the unread rest of the page, so the page is sized by what the drive took from the last one.
   Status refresh_jobs() {
+    page_size_ = std::clamp(3 * std::exchange(taken_job_count_, 0), kMinJobPageSize, kMaxJobPageSize);
     const int64_t position =
         reserved_.empty() ? drive_.device().get_position() : reserved_.back().job().segment.position;
     FTA_TRY(fetch_jobs(position));
@@ -77,11 +80,12 @@ class ReadSession {
     queued_.clear();
     while (true) {
       const auto jobs = FTA_TRY(
-          mount_.call_blocking_drive(catalog::GetRecallJobs{mount_.order.mount_id, start_position, kJobPageSize}));
+          mount_.call_blocking_drive(catalog::GetRecallJobs{mount_.order.mount_id, start_position, page_size_}));
       for (const RecallJob& job : jobs) {
         if (!skipped_file_ids.contains(job.segment.file_id) && can_land(job)) queued_.push_back(job);
       }
-      if (!queued_.empty() || std::ssize(jobs) < kJobPageSize) return {};
+      if (!queued_.empty() || std::ssize(jobs) < page_size_) return {};
+      page_size_ = kMaxJobPageSize;
       start_position = jobs.back().segment.position + 1;
     }
   }
@@ -101,8 +105,9 @@ class ReadSession {
   }
 
   void reserve_next() {
-    reserved_.emplace_back(mount_.replicas, queued_.front());
+    reserved_.emplace_back(workers_, mount_.replicas, queued_.front());
     queued_.pop_front();
+    ++taken_job_count_;
   }
 
   Status read_next_file() {
@@ -196,10 +201,13 @@ class ReadSession {
 
   Mount& mount_;
   Drive& drive_;
+  WorkerPool workers_{kMaxDeliveryCount};
   std::deque<RecallJob> queued_;
   std::list<Delivery> reserved_;
   std::list<Delivery> publishing_;
   double refreshed_at_s_ = 0;
+  int page_size_ = kMinJobPageSize;
+  int taken_job_count_ = 0;                     // Since the last refresh.
   std::unordered_set<FileId> failed_file_ids_;  // Left to the next mount.
   std::map<catalog::SpaceClass, int64_t> refused_sizes_;
   std::optional<double> refused_since_s_;
