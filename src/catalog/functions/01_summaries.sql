@@ -45,5 +45,5 @@ CREATE TRIGGER on_change AFTER INSERT OR UPDATE ON tapes FOR EACH ROW EXECUTE FU
 -- The exact totals, including the deltas that the leader has not folded yet.
 CREATE VIEW queue_totals AS
 SELECT kind, key, user_name, sum(job_count)::bigint job_count, sum(byte_count)::bigint byte_count
-FROM (TABLE queue_summaries UNION ALL TABLE queue_deltas) parts
+FROM (TABLE queue_summaries UNION ALL SELECT * FROM queue_deltas WHERE kind > '') parts
 GROUP BY kind, key, user_name HAVING sum(job_count) <> 0;

@@ -4,7 +4,7 @@
 CREATE VIEW queue_ages AS
 SELECT kind, key, user_name, sum(job_count)::bigint job_count, sum(byte_count)::bigint byte_count,
        greatest(get_time() - min(oldest_at_s), 0) oldest_age_s
-FROM (TABLE queue_summaries UNION ALL TABLE queue_deltas) parts
+FROM (TABLE queue_summaries UNION ALL SELECT * FROM queue_deltas WHERE kind > '') parts
 GROUP BY kind, key, user_name HAVING sum(job_count) <> 0;
 
 CREATE VIEW drive_states AS

@@ -6,7 +6,7 @@ DECLARE
   changed queue_summaries[];
   summary queue_summaries;
 BEGIN
-  WITH deltas AS (DELETE FROM queue_deltas RETURNING *), folded AS (
+  WITH deltas AS (DELETE FROM queue_deltas WHERE kind > '' RETURNING *), folded AS (
     INSERT INTO queue_summaries AS old
     SELECT kind, key, user_name, sum(job_count), sum(byte_count), min(oldest_at_s), max(max_file_bytes), min(min_position),
            max(max_position), min(min_request_file_count)
@@ -55,7 +55,8 @@ BEGIN
   SELECT * INTO state FROM scheduler_state FOR UPDATE;
   is_snapshot := state.tick = 0 OR state.tick <> (request->>'last_tick')::bigint;
   summaries := fold_queue_deltas();
-  WITH changes AS (DELETE FROM changed_tapes RETURNING tape_id) SELECT array_agg(DISTINCT tape_id) INTO tape_ids FROM changes;
+  WITH changes AS (DELETE FROM changed_tapes WHERE tape_id > 0 RETURNING tape_id)
+  SELECT array_agg(DISTINCT tape_id) INTO tape_ids FROM changes;
   IF is_snapshot THEN
     summaries := ARRAY(SELECT queue_summaries FROM queue_summaries);
     tape_ids := ARRAY(SELECT tape_id FROM tapes);

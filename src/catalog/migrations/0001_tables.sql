@@ -316,6 +316,9 @@ CREATE TABLE queue_summaries (
 ) WITH (fillfactor = 50);
 CREATE TABLE queue_deltas (LIKE queue_summaries);
 CREATE TABLE changed_tapes (tape_id int NOT NULL);
+-- These two are read whole, but by index: a heap never shrinks after a burst, whereas vacuum unlinks empty index pages.
+CREATE INDEX ON queue_deltas (kind);
+CREATE INDEX ON changed_tapes (tape_id);
 
 -- A ring of one hour. See TrafficSample in status_operations.h.
 CREATE TABLE traffic_samples (
