@@ -8,7 +8,7 @@ import time
 from typing import Iterator
 
 from history import wait_until
-from recording_client import RecordingClient
+from recording_client import RecordingClient, Request
 from simulated_cluster import NODE_HOSTS, SimulatedCluster
 
 REACH_TIMEOUT_S = 3
@@ -61,6 +61,10 @@ class Injector:
     def trigger_fault_point(self, node: str, name: str, action: str, hold_s: float,
                             is_process_paused: bool = False) -> bool:
         """Arms the point until `hold_s` after `node` reaches it. Returns whether it did within REACH_TIMEOUT_S."""
+        # A node may refuse to start on a failing disk. One that has started must keep running.
+        may_exit = name.startswith("disk.") and self.client.send(
+            Request("GET", "/healthz", timeout_s=2), self.cluster.read_last_description(node)["url"]
+        ).get("error") == "ConnectionRefusedError"
         path = self.cluster.get_data_directory(node) / "faults" / name
         marker = path.with_name(name + ".reached")
         path.parent.mkdir(exist_ok=True)
@@ -72,6 +76,9 @@ class Injector:
                 time.sleep(hold_s)
         path.unlink(missing_ok=True)  # A crash disarms its point.
         time.sleep(0.1)  # A thread can have read the action just before the unlink.
+        if may_exit and marker.exists():
+            self.cluster.change_nodes("kill", [node])
+            self.cluster.change_nodes("start", [node])
         return marker.exists()
 
 

@@ -9,13 +9,14 @@ import re
 import time
 
 from destructive_faults import DESTRUCTIVE_FAULTS, wait_until_repaired
+from fake_clocks import FAKETIME_LIBRARIES
 from final_checks import check_storage
 from final_state import record_final_state
 from history import Record, Recorder, load_history, select_events, wait_until
 from history_checks import check_history
 from injector import Injector, draw_from_shuffled
 from recording_client import RecordingClient, Request, has_status
-from simulated_cluster import FAKETIME_LIBRARIES, LIBRARIES, NODE_HOSTS, SimulatedCluster
+from simulated_cluster import LIBRARIES, NODE_HOSTS, SimulatedCluster
 from standalone import are_all_nodes_alive, count_outcomes
 from storage import summarize_storage
 from transient_faults import list_transient_faults

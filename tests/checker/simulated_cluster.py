@@ -9,16 +9,14 @@ import json
 import os
 import pathlib
 import random
-import shutil
 import subprocess
 from typing import Iterable
 
+from fake_clocks import install_fake_clocks, remove_shared_memory
 from history import Record, wait_until
 
 REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = pathlib.Path(os.environ.get("FTA_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build/test/bin")).resolve()
-FAKETIME_LIBRARIES = sorted(pathlib.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-POSTGRESQL_BIN_DIRECTORY = pathlib.Path("/usr/lib/postgresql/15/bin")
 TAPES_PER_LIBRARY = 40
 FIRST_PORT = 7400
 
@@ -53,6 +51,7 @@ class SimulatedCluster:
         self.directory = directory
         self.is_isolated = is_isolated
         self.has_fake_clocks = has_fake_clocks
+        self._bin_directory = directory / "bin" if has_fake_clocks else BIN_DIRECTORY
         self._subnet = "10.0.0" if is_isolated else f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
         self._namespace_holders: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -93,6 +92,8 @@ class SimulatedCluster:
                           [host for host in HOSTS if (self.directory / host / "cluster.json").exists()]))
         for holder in self._namespace_holders.values():
             holder.communicate()
+        if self.has_fake_clocks:
+            remove_shared_memory(self._bin_directory)
 
     def change_nodes(self, command: str, nodes: list[str]) -> None:
         """Runs `fta cluster kill|start|pause|resume` for all `nodes` at once."""
@@ -105,10 +106,13 @@ class SimulatedCluster:
         nodes = json.loads(self._run_launcher(host, "status", "--json", "--dir", self.directory / host))["nodes"]
         return dict(next(description for description in nodes if description["name"] == node))
 
-    def is_running(self, node: str) -> bool:
+    def read_last_description(self, node: str) -> Record:
         """Unlike describe_node, this needs no answer from any node."""
         nodes = json.loads((self.directory / NODE_HOSTS[node] / "cluster.json").read_text())["nodes"]
-        pid = next(description["pid"] for description in nodes if description["name"] == node)
+        return dict(next(description for description in nodes if description["name"] == node))
+
+    def is_running(self, node: str) -> bool:
+        pid = self.read_last_description(node)["pid"]
         try:
             return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
         except (FileNotFoundError, ProcessLookupError):
@@ -130,19 +134,12 @@ class SimulatedCluster:
         (path := self.directory / host / "clock-offset.new").write_text(f"{offset_s:+d}\n")
         path.rename(path.with_suffix(""))
 
-    def _list_clock_variables(self, host_directory: object) -> list[str]:
-        return [f"LD_PRELOAD={FAKETIME_LIBRARIES[0]}", f"FAKETIME_TIMESTAMP_FILE={host_directory}/clock-offset",
-                "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0",
-                "NO_FAKE_STAT=1"]
-
     def _run_on_host(self, host: str, *arguments: object, input_text: str | None = None) -> str:
         prefix = ["nsenter", "--net", "--target", self._namespace_holders[host].pid] if self.is_isolated else []
         return run_command(*prefix, *arguments, input_text=input_text)
 
     def _run_launcher(self, host: str, *arguments: object) -> str:
-        is_faked = self.has_fake_clocks and arguments[0] in ("up", "start") and get_role(host) != "catalog"
-        variables = self._list_clock_variables(self.directory / host) if is_faked else []
-        return self._run_on_host(host, "env", *variables, BIN_DIRECTORY / "fta", "cluster", *arguments)
+        return self._run_on_host(host, self._bin_directory / "fta", "cluster", *arguments)
 
     def _create_network(self) -> None:
         run_command("ip", "-batch", "-", input_text=(
@@ -160,27 +157,11 @@ class SimulatedCluster:
             self._run_on_host(host, "ip", "-batch", "-", input_text=(
                 f"link set lo up\naddr add {self.get_address(host)}/24 dev eth0\nlink set eth0 up\n"))
 
-    def _install_catalog_clocks(self) -> str:
-        """Returns the settings that start Patroni and PostgreSQL through wrappers, as they inherit no environment."""
-        bin_directory = self.directory / "bin"
-        bin_directory.mkdir()
-        for program in POSTGRESQL_BIN_DIRECTORY.iterdir():
-            if program.name == "pg_ctl":  # It starts the postgres that is beside its resolved path.
-                shutil.copy(program, bin_directory)
-            elif program.name != "postgres":
-                (bin_directory / program.name).symlink_to(program)
-        for program, host_directory in [(pathlib.Path("/usr/bin/python3"), '"${1%/*/bin/*}"'),
-                                        (POSTGRESQL_BIN_DIRECTORY / "postgres", '"${2%/*/postgresql}"')]:
-            variables = " ".join(self._list_clock_variables(host_directory))
-            (wrapper := bin_directory / program.name).write_text(f'#!/bin/sh\nexec env {variables} {program} "$@"\n')
-            wrapper.chmod(0o755)
-        return f'python_program = "{bin_directory}/python3"\npostgresql_bin_directory = "{bin_directory}"\n'
-
     def _format_inventory(self) -> str:
         text = 'secrets_directory = "secrets"\n[settings]\nallow_plaintext = true\n'
         text += pathlib.Path(__file__).with_name("settings.toml").read_text()
         if self.has_fake_clocks:
-            text += self._install_catalog_clocks()
+            text += install_fake_clocks(self._bin_directory, BIN_DIRECTORY)
         for machine, hosts in MACHINES.items():
             for host in hosts:
                 nodes = ", ".join(
