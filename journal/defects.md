@@ -17,9 +17,15 @@ Tests are in `tests/catalog/` unless a path is given.
 | A tape stays mounted for ever after its server restarts with fewer drives | The leader ordered a mount between `register_node` and `register_drives` | `register_drives` revokes the mounts of drives that it removes or moves | `test_mount_of_a_drive_that_a_restart_removes_is_revoked` |
 | A staged file on disk that waits for pin budget is read from tape | A recall job was its only way to wait | It waits in `pin_waiters` for `grant_pins` | `test_pins.py` |
 | One user pins the whole recall share with files on disk, and concurrent requests exceed it | The budget had no limit per user, and was the leader's last figure | It is computed from the exact totals, per user, under a lock for large requests | `test_one_user_cannot_pin_the_whole_share`, `test_pin_that_waited_for_another_sees_the_budget_that_is_left` |
-| A user's recall waits for as long as another user is blocked | The shared job stayed with the smaller request, even a blocked user's | A user who is not blocked takes the job. It does not move if its owner is blocked later | `test_blocked_user_does_not_hold_up_a_shared_recall` |
+| A user's recall waits for as long as another user is blocked | The shared job stayed with the smaller request, even a blocked user's | A user who is not blocked takes the job | `test_blocked_user_does_not_hold_up_a_shared_recall` |
 | Recalls stay on an unusable tape although they have another copy | Each reroute took the first 2,000 jobs, which can all have one copy | It skips those | `test_single_copy_files_do_not_keep_others_on_an_unusable_tape` |
 | After a backward clock jump a failed tape, or a deferred job, waits for the length of the jump | `retry_at_s` is wall-clock time | A failure in the future, or a job's delay of over a minute, ends the delay | `test_backward_clock_jump_ends_retry_delays` |
 | 8,192 connections could each buffer 64 MiB of JSON | The limit was per request | A total of 256 MiB, charged as bytes arrive; 503 beyond it | `ServerTest.LimitsTheTotalOfBufferedBodies` |
 | A poll lacks the entry for a second spelling of a path | Repeats were dropped by canonical path | The row keeps all spellings | `test_each_entry_gets_its_own_answer_under_its_own_spelling` in `tests/system` |
 | A token with `typ: at+jwt` has a "wrong signature" | libjwt rejects every `typ` but `JWT` | OpenSSL verifies the signature | `TokenTest.AcceptsAccessTokensOfRfc9068` |
+| The same, if the owner is blocked after both requests | Only a new request chose the owner again | A shared job lists its users, and `reassign_recalls` moves it. A partial index keeps a blocked user's other jobs out of that scan | `test_shared_recall_leaves_an_owner_who_is_blocked_later` |
+| A stage request waits for ever if no copy's tape loads | Only read errors counted as attempts | The request fails once each tape has failed four loads in a row, one of them since the request. Failures after the load do not count, or a buffer outage would fail whole requests | `test_recall_fails_once_every_copy_has_failed_to_load_since_the_request`; `test_stage_request_fails_if_no_tape_loads_and_succeeds_when_repeated` in `tests/system` |
+| A repack of cached files takes the ingest floor, and PUTs get 507 | Both replicas became unevictable without a reservation | One is held, and only if the node's repack class has room. A budget in the catalog was rejected: it would stall the sweep, and it sees no single node | `test_repack_recalls_a_cached_file_that_is_evicted`; `test_repack_of_cached_files_leaves_the_ingest_floor` in `tests/system` |
+| Notices for a node that never returns accumulate | Nothing could declare it gone | `fta node remove`. The node's row stays: without its heartbeat count, its return would look like a restored catalog and halt the cluster | `test_removed_node_keeps_no_rows_and_can_return_with_a_last_copy` |
+| An admitted upload gets 507 in mid-stream | Its reservation counts on evictable replicas, and a pin can win the race for them | None. P4 and P5 hold, and `docs/api.md` says so. Evicting before the admission would put a commit and an unlink before the first byte | `test_upload_whose_space_is_pinned_after_its_admission_is_refused_explicitly` in `tests/system` |
+| System tests accept an audit that could not reach a node | `check_audit` looked only at the violations | It requires `is_complete` | |

@@ -128,7 +128,8 @@ Status start_admin_api(const node::NodeContext& context) {
   add_operator_routes<ListDrives, DescribeTapes, ListQueues, ListStageRequests, ListNodes, ListStorageClasses,
                       ListProtectedDirectories, ListDeletes, ExplainFile, GetTraffic>(context, Effect::none);
   add_operator_routes<SetDrivesUp, AddTapes, SetTapesDisabled, RepackTapes, DeleteStageRequest, SetNodesDraining,
-                      DefineStorageClass, SetDirectoryClass, SetDirectoryProtected>(context, Effect::change);
+                      RemoveNodes, DefineStorageClass, SetDirectoryClass, SetDirectoryProtected>(context,
+                                                                                                 Effect::change);
   add_user_route<LookUpEntry>(context, client::kStatTarget);
   add_user_route<ListDirectory>(context, client::kListTarget);
   add_user_route<GetDirectoryUsage>(context, client::kUsageTarget);

@@ -28,7 +28,7 @@ Result<AuditPlan> plan_audit(const node::NodeContext& context) {
   for (const catalog::NodeInfo& node : FTA_TRY(context.catalog().call(catalog::ListNodes{})).nodes) {
     if (library_by_node.contains(node.name)) plan[library_by_node[node.name]].push_back(node);
     if (node.role != Role::buffer) continue;
-    const bool is_retired = node.is_draining && !node.is_alive && node.buffer.used_bytes == 0;
+    const bool is_retired = node.is_removed || (node.is_draining && !node.is_alive && node.buffer.used_bytes == 0);
     is_retired ? void(plan.erase(node.name)) : plan[node.name].push_back(node);
   }
   return plan;

@@ -12,7 +12,12 @@ bool is_held(const ReplicaInfo& info) {
   return info.reference_count > 0 || !(is_evictable(info.state) || info.state == ReplicaState::removed);
 }
 
-void apply_state(ReplicaInfo& info, ReplicaState state) {
+void apply_state(ReplicaInfo& info, ReplicaState state, const SpaceLedger& ledger) {
+  if (state == ReplicaState::repack_queued) {
+    const bool has_room = (is_held(info) && info.space_class == SpaceClass::repack) ||
+                          info.size <= ledger.get_available_bytes(SpaceClass::repack);
+    state = has_room ? ReplicaState::repack : ReplicaState::cached;
+  }
   info.state = state;
   if (state == ReplicaState::ingest) info.space_class = SpaceClass::ingest;
   if (state == ReplicaState::repack) info.space_class = SpaceClass::repack;
@@ -80,7 +85,7 @@ void ReplicaTable::insert(ReplicaKey key, int64_t size, ReplicaState state) {
   ledger_.charge(entry.space_class, size);
   update(entry, [&] {
     entry.reference_count = 0;
-    apply_state(entry, state);
+    apply_state(entry, state, ledger_);
   });
 }
 
@@ -160,7 +165,7 @@ bool ReplicaTable::set_state(ReplicaId replica_id, ReplicaState state, std::opti
   if (found == entries_.end()) return false;
   Entry& entry = found->second;
   if (entry.state == ReplicaState::removed) return true;
-  update(entry, [&] { apply_state(entry, state); });
+  update(entry, [&] { apply_state(entry, state, ledger_); });
   entry.needs_copy = needs_copy.value_or(entry.needs_copy);
   if (entry.needs_copy) request_copy(entry);
   return true;

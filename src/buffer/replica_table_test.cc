@@ -79,6 +79,14 @@ TEST_F(ReplicaTableTest, EvictableBytesAreReservableAndWritableOnceUnlinked) {
   EXPECT_EQ(table.get_report().used_bytes, 500);
 }
 
+TEST_F(ReplicaTableTest, RepackHoldsCachedReplicasOnlyWithinItsLimit) {
+  for (int64_t id = 1; id <= 9; ++id) table.insert(make_key(id), 100, ReplicaState::cached);
+  for (int64_t id : {1, 2, 3, 4, 5, 6, 7, 8, 9, 1}) table.set_state(ReplicaId{id}, ReplicaState::repack_queued);
+  EXPECT_EQ(table.get_report().repack_bytes, 300);
+  EXPECT_TRUE(table.reserve(make_key(10), SpaceClass::ingest, 600));
+  EXPECT_THAT(claim_evictions(1000), ElementsAre(4, 5, 6, 7, 8, 9));
+}
+
 TEST_F(ReplicaTableTest, AnUploadIsStaleOnlyWhenCompleteAndIdle) {
   ASSERT_TRUE(table.reserve(make_key(1), SpaceClass::ingest, 10));
   ASSERT_TRUE(table.allocate(ReplicaId{1}, 10, 0));

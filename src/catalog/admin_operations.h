@@ -140,6 +140,13 @@ struct SetNodesDraining {
   FTA_FIELDS(SetNodesDraining, names, is_draining)
 };
 
+// Refuses a node that is alive. See NodeInfo::is_removed.
+struct RemoveNodes {
+  FTA_OPERATION(remove_nodes, single, ItemCount)
+  std::vector<std::string> names;
+  FTA_FIELDS(RemoveNodes, names)
+};
+
 struct StorageClassRow {
   std::string name;
   std::vector<std::string> pools;

@@ -14,15 +14,18 @@ struct MaintenanceStep {
   FTA_FIELDS(MaintenanceStep, term, limit)
 };
 
-// purge_deleted    drops the jobs, pins, replicas and segments of deleted files, and walks deleted directories
-// sweep_repairs    reconciles the files of a node that died or returned
-// sweep_repacks    turns the segments of a repacking tape, and damaged segments, into jobs
-// reclaim_tapes    makes unmounted tapes with no live segment scratch
-// expire_pins      drops pins whose lifetime has passed
-// grant_pins       completes the stage requests of files on disk that waited for pin budget
-// resume_deferred  queues deferred archive jobs again, and ends a tape's retry delay after a backward clock jump
+// purge_deleted            drops the jobs, pins, replicas and segments of deleted files, and walks deleted directories
+// sweep_repairs            reconciles the files of a node that died or returned
+// sweep_repacks            turns the segments of a repacking tape, and damaged segments, into jobs
+// reclaim_tapes            makes unmounted tapes with no live segment scratch
+// expire_pins              drops pins whose lifetime has passed
+// grant_pins               completes the stage requests of files on disk that waited for pin budget
+// resume_deferred          queues deferred archive jobs again, and ends a tape's retry delay after a backward clock
+// jump reassign_recalls         gives a blocked user's recall to another user who waits for the same file
+// fail_unloadable_recalls  fails the stage requests of files none of whose tapes can be loaded
+// purge_removed_nodes      drops the replicas and notices of removed nodes
 BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, reclaim_tapes, expire_pins,
-                        grant_pins, resume_deferred)
+                        grant_pins, resume_deferred, reassign_recalls, fail_unloadable_recalls, purge_removed_nodes)
 
 // Removes old request outcomes, finished stage requests, aborted uploads and delete log entries.
 struct ExpireRecords {

@@ -10,15 +10,16 @@ namespace fta::catalog {
 
 // uploading           registered, not committed
 // ingest              needed: the file has not reached all its tape copies
-// repack              needed: a tape copy is being rewritten
+// repack              needed: a damaged tape copy is being rewritten
+// repack_queued       a healthy tape copy is being rewritten: keep it if the repack class has room, else it is `cached`
 // recall              needed: pinned
 // cached              evictable
 // spare               evictable, and another node has a replica: evict it first
 // eviction_requested  evictable, and a user asked: evict it as soon as no reader uses it
 // removed             the positive answer of R7: unlink it once no reader uses it
 // unknown             the catalog has never issued this file id: keep the data and call halt_cluster
-BOOST_DEFINE_ENUM_CLASS(ReplicaState, uploading, ingest, repack, recall, cached, spare, eviction_requested, removed,
-                        unknown)
+BOOST_DEFINE_ENUM_CLASS(ReplicaState, uploading, ingest, repack, repack_queued, recall, cached, spare,
+                        eviction_requested, removed, unknown)
 
 struct ReplicaKey {
   ReplicaId replica_id;

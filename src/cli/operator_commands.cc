@@ -167,6 +167,7 @@ Result<std::vector<NodeRow>> list_nodes(client::Client& client) {
   const catalog::NodeList list = FTA_TRY(client.call_admin(catalog::ListNodes{}));
   std::vector<NodeRow> rows;
   for (const catalog::NodeInfo& node : list.nodes) {
+    if (node.is_removed) continue;
     const char* state = !node.is_alive     ? "dead"
                         : !node.is_ready   ? "starting"
                         : node.is_draining ? (node.buffer.used_bytes > 0 ? "draining" : "drained")
@@ -186,6 +187,7 @@ void add_node_commands(CLI::App& node, CommandSet& commands) {
                        [](const Session& session) { return session.print_rows(list_nodes(session.client)); });
   add_change(commands, node, "drain", "Empty buffer nodes", SetNodesDraining{.is_draining = true}, "node", "draining");
   add_change(commands, node, "undrain", "Use buffer nodes again", SetNodesDraining{}, "node", "in service");
+  add_change(commands, node, "remove", "Give up dead nodes", catalog::RemoveNodes{}, "node", "removed");
 }
 
 void add_class_commands(CLI::App& group, CommandSet& commands) {
@@ -259,7 +261,7 @@ void add_operator_commands(CLI::App& app, CommandSet& commands) {
   add_drive_commands(CommandSet::add_group(app, "drive", "List drives, and set them up or down"), commands);
   add_tape_commands(CommandSet::add_group(app, "tape", "List, add, disable, repack and dump tapes"), commands);
   add_queue_commands(CommandSet::add_group(app, "queue", "List queues, and cancel stage requests"), commands);
-  add_node_commands(CommandSet::add_group(app, "node", "List and drain nodes"), commands);
+  add_node_commands(CommandSet::add_group(app, "node", "List, drain and remove nodes"), commands);
   add_class_commands(CommandSet::add_group(app, "class", "List, define and set storage classes"), commands);
   add_token_commands(CommandSet::add_group(app, "token", "Create tokens"), commands);
 }

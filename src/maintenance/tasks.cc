@@ -19,10 +19,12 @@ struct Task {
 
 // A task that is listed twice runs on two threads.
 constexpr Task kTasks[] = {
-    {MaintenanceFunction::purge_deleted, 0.1, 1000},   {MaintenanceFunction::purge_deleted, 1, 1000},
-    {MaintenanceFunction::sweep_repairs, 0.2, 200},    {MaintenanceFunction::sweep_repacks, 0.2, 200},
-    {MaintenanceFunction::reclaim_tapes, 0.25, 0},     {MaintenanceFunction::expire_pins, 0.5, 1000},
-    {MaintenanceFunction::resume_deferred, 0.5, 1000}, {MaintenanceFunction::grant_pins, 0.2, 200},
+    {MaintenanceFunction::purge_deleted, 0.1, 1000},    {MaintenanceFunction::purge_deleted, 1, 1000},
+    {MaintenanceFunction::sweep_repairs, 0.2, 200},     {MaintenanceFunction::sweep_repacks, 0.2, 200},
+    {MaintenanceFunction::reclaim_tapes, 0.25, 0},      {MaintenanceFunction::expire_pins, 0.5, 1000},
+    {MaintenanceFunction::resume_deferred, 0.5, 1000},  {MaintenanceFunction::grant_pins, 0.2, 200},
+    {MaintenanceFunction::reassign_recalls, 0.5, 200},  {MaintenanceFunction::fail_unloadable_recalls, 2, 200},
+    {MaintenanceFunction::purge_removed_nodes, 2, 200},
 };
 
 // Repeats `step` while it finds work, and then every `interval_s`.

@@ -152,7 +152,7 @@ class Catalog(Session):
 
     def maintain(self):
         for function in ("purge_deleted", "sweep_repairs", "sweep_repacks", "reclaim_tapes", "expire_pins",
-                         "grant_pins"):
+                         "grant_pins", "reassign_recalls", "fail_unloadable_recalls", "purge_removed_nodes"):
             while self.require(function, term=self.term, limit=2)["item_count"]:
                 pass
 

@@ -77,7 +77,7 @@ def test_repack_of_twin_tapes_shares_one_read(catalog):
     catalog.maintain()
     assert catalog.query("SELECT file_id, user_name FROM recall_jobs") == [(file_id, "")]
     catalog.publish(file_id)
-    assert catalog.evict_all() == ["repack"]
+    assert catalog.require("get_replica_states", **catalog.build_eviction(0)) == ["repack_queued"]
     catalog.archive(tape_ids=[2, 5], is_repack=True)
     catalog.maintain()
     assert [copy["tape"] for copy in catalog.look_up("/f")["tape_copies"]] == ["L0-000002", "L1-000002"]

@@ -140,3 +140,76 @@ def test_single_copy_files_do_not_keep_others_on_an_unusable_tape(catalog):
     catalog.query("UPDATE tapes SET is_disabled = tape_id = 1")
     catalog.require("reroute_recalls", term=catalog.term, tape_id=1)
     assert catalog.query("SELECT get_path(file_id) FROM recall_jobs WHERE tape_id = 4") == [("/double",)]
+
+
+def put_tape_only_file(catalog, path):
+    file_id = catalog.put(path)
+    catalog.archive()
+    catalog.evict_all()
+    return file_id
+
+
+def test_shared_recall_leaves_an_owner_who_is_blocked_later(catalog):
+    put_tape_only_file(catalog, "/f")
+    catalog.stage("/f")
+    catalog.require("stage_files", **catalog.build_stage("/f", "/missing") | {"user": "other"})
+    for blocked_users, expected_owner in (([], "user"), (["user"], "other"), (["other", "user"], "other"),
+                                          (["other"], "user")):
+        catalog.require("apply_decisions", term=catalog.term, blocked_users=blocked_users, mounts=[], library_costs=[])
+        catalog.maintain()
+        assert catalog.get_value("SELECT user_name FROM recall_jobs") == expected_owner
+
+
+def test_recall_fails_once_every_copy_has_failed_to_load_since_the_request(catalog):
+    def fail_loads(tape_id, load_count):
+        for _ in range(load_count):
+            catalog.require("apply_decisions", term=catalog.term, library_costs=[], mounts=[
+                {"drive_id": tape_id // 3 + 1, "tape_id": tape_id, "kind": "read", "is_repack": False}])
+            catalog.require("end_mount", mount_id=catalog.get_value("SELECT mount_id FROM mounts"), status={},
+                            is_tape_full=False, is_tail_erased=False, is_verified=False, error="jam", retry_delay_s=0)
+        catalog.maintain()
+
+    put_tape_only_file(catalog, "/f")
+    for load_counts in ((4, 3), (1, 0)):
+        request_id = catalog.stage("/f")
+        fail_loads(1, load_counts[0])
+        fail_loads(4, load_counts[1])
+        assert catalog.get_stage_states(request_id) == {"/f": "submitted"}
+        fail_loads(4, 1)
+        assert catalog.get_stage_states(request_id) == {"/f": "failed"}
+        assert catalog.query("TABLE recall_jobs") == []
+
+
+def test_repack_recalls_a_cached_file_that_is_evicted(catalog):
+    file_id = catalog.put("/f")
+    catalog.archive()
+    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.maintain()
+    assert [poll_notices(catalog, node)[-1]["state"] for node in catalog.buffers] == ["repack_queued", "spare"]
+    assert catalog.evict_all() == ["removed", "removed"]
+    assert catalog.query("TABLE archive_jobs") == []
+    catalog.publish(catalog.get_value("SELECT file_id FROM recall_jobs"))
+    catalog.archive(tape_ids=[2], is_repack=True)
+    assert catalog.query("SELECT file_id, tape_id FROM segments ORDER BY 2") == [(file_id, 2), (file_id, 4)]
+
+
+def test_removed_node_keeps_no_rows_and_can_return_with_a_last_copy(catalog):
+    catalog.put("/deleted")
+    catalog.put("/last")
+    catalog.delete("/deleted")
+    node = catalog.buffers[1]
+    disk = catalog.build_eviction(1)
+    assert "is alive" in catalog.call("remove_nodes", names=["buffer-1"])["error_message"]
+    catalog.require("expire_node", term=catalog.term, node_id=node["node_id"], heartbeat_count=1)
+    catalog.require("remove_nodes", names=["buffer-1"])
+    catalog.maintain()
+    for table in ("replicas", "replica_notices"):
+        assert catalog.query(f"SELECT 1 FROM {table} WHERE node_id = %s", node["node_id"]) == []
+    assert catalog.call("send_heartbeat", **node, report={})["error_code"] == "fenced"
+
+    report_empty_disk(catalog, 0)
+    node = catalog.register("buffer-1", "buffer")
+    assert catalog.require("resolve_replicas", **disk | node, aborts_uploads=True) == ["removed", "ingest"]
+    catalog.require("mark_node_ready", **node)
+    catalog.maintain()
+    assert catalog.look_up("/last")["locality"] == "disk"

@@ -228,7 +228,8 @@ class Cluster:
         return self.run_fta("token", "create", "--subject", subject, *arguments).stdout.strip()
 
     def check_audit(self, is_deep=True):
-        assert self.run_fta_json("audit", *["--deep"] * is_deep, check=False)["violations"] == []
+        outcome = self.run_fta_json("audit", *["--deep"] * is_deep, check=False)
+        assert outcome["violations"] == [] and outcome["is_complete"], outcome
 
     # HTTP. These return the response, whatever its status.
 

@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from harness import wait_until
+from harness import check_problem, wait_until
 
 FILE_BYTES = 700_000  # Three blocks.
 
@@ -299,3 +299,55 @@ def test_disks_that_return_after_a_start_without_them_lose_nothing(undrained_clu
     check_contents(cluster, contents)
     cluster.run_fta("drive", "up", "--all")
     cluster.wait_until_archived(list(contents))
+
+
+def test_removed_node_leaves_no_trace_and_can_rejoin(undrained_cluster):
+    cluster = undrained_cluster
+    contents = write_files(cluster, "/data", 6)
+    name = cluster.get_node_names("buffer")[0]
+    assert "is alive" in cluster.run_fta("node", "remove", name, check=False).stderr
+    cluster.kill(name)
+    wait_until(lambda: cluster.run_fta("node", "remove", name, check=False).returncode == 0)
+    wait_until(lambda: not cluster.query_catalog(
+        "SELECT 1 FROM (SELECT node_id FROM replicas UNION SELECT node_id FROM replica_notices) held "
+        "JOIN nodes USING (node_id) WHERE name = %s", name))
+    wait_for_two_replicas(cluster, 6)
+    assert cluster.run_fta_json("status")["alarms"] == []
+    assert name not in cluster.run_fta("node", "ls").stdout
+    cluster.check_audit()
+    cluster.up()
+    wait_until(lambda: not list_replica_files(cluster, name))
+    check_contents(cluster, contents, endpoint=0)
+    cluster.check_audit()
+
+
+@pytest.mark.settings(buffer_nodes=2, buffer_capacity_bytes="20MB")
+def test_repack_of_cached_files_leaves_the_ingest_floor(cluster):
+    contents = write_files(cluster, "/cached", 18, size=1_000_000, endpoint=0)
+    cluster.wait_until_archived(list(contents))
+    cluster.run_fta("drive", "down", "--all")
+    cluster.run_fta("tape", "repack", *[row[0] for row in cluster.query_catalog("SELECT tape_name FROM tape_copies")])
+    wait_until(lambda: cluster.query_catalog("SELECT count(DISTINCT file_id) FROM archive_jobs") == [(18,)])
+    wait_until(lambda: not cluster.query_catalog("SELECT 1 FROM replica_notices"))
+    contents |= write_files(cluster, "/new", 12, size=1_000_000)
+    cluster.run_fta("drive", "up", "--all")
+    wait_until(lambda: not cluster.query_catalog("SELECT 1 FROM tapes WHERE is_repacking"))
+    for path, content in contents.items():
+        cluster.evict([path])
+        assert cluster.recall([path]) == {path: content}
+    cluster.check_audit()
+
+
+@pytest.mark.settings(buffer_nodes=2, buffer_capacity_bytes="20MB")
+def test_upload_whose_space_is_pinned_after_its_admission_is_refused_explicitly(cluster, executor):
+    contents = write_files(cluster, "/cached", 10, size=1_000_000)
+    cluster.wait_until_archived(list(contents))
+    with cluster.arm_fault_point("evict.before_commit", "pause", "buffer") as before_commit:
+        upload = executor.submit(cluster.put, "/large", bytes(17_000_000))
+        before_commit.wait_until_reached()
+        cluster.wait_until_staged(request_id := cluster.stage(list(contents)))
+    assert "pinned" in check_problem(upload.result(), 507)["detail"] and upload.result().headers["Retry-After"]
+    assert cluster.get("/large").status_code == 404
+    check_contents(cluster, contents)
+    cluster.release(request_id, list(contents))
+    wait_until(lambda: cluster.put("/large", bytes(17_000_000)).status_code == 201)

@@ -303,3 +303,15 @@ def test_drive_that_is_down_gives_up_its_cartridge(cluster):
     cluster.run_fta("drive", "down", holder)
     set_library_up(cluster, 1, False)
     assert cluster.recall(list(contents)) == contents
+
+
+def test_stage_request_fails_if_no_tape_loads_and_succeeds_when_repeated(cluster):
+    contents = write_evicted_files(cluster, file_count=1)
+    servers = cluster.get_node_names("tape")
+    cluster.kill(*servers)  # Leaves no tape loaded.
+    with cluster.arm_fault_point("drive.mount_error", "error", "tape"):
+        cluster.up()
+        request_id = cluster.stage(list(contents))
+        error = wait_until(lambda: cluster.get_stage_status(request_id)["files"][0].get("error"))
+    assert "can be retried" in error
+    assert cluster.recall(list(contents)) == contents

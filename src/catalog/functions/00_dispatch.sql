@@ -66,7 +66,7 @@ END $$;
 -- Returns the node id, or null.
 CREATE FUNCTION lock_incarnation(request jsonb) RETURNS int LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN (SELECT node_id FROM nodes WHERE incarnation = (request->>'incarnation')::bigint FOR SHARE);
+  RETURN (SELECT node_id FROM nodes WHERE incarnation = (request->>'incarnation')::bigint AND NOT is_removed FOR SHARE);
 END $$;
 
 CREATE FUNCTION lock_mount(request jsonb) RETURNS mounts LANGUAGE plpgsql AS $$

@@ -48,11 +48,11 @@ END $$;
 -- See ReplicaState in replica_operations.h.
 CREATE VIEW replica_states AS
 SELECT *, (SELECT CASE WHEN NOT is_archived THEN 'ingest'
-                       WHEN NOT has_all_copies OR has_archive_job THEN 'repack'
-                       WHEN replica.is_eviction_requested AND NOT is_pinned THEN 'eviction_requested'
+                       WHEN NOT has_all_copies THEN 'repack'
+                       WHEN replica.is_eviction_requested AND NOT is_pinned AND NOT has_archive_job THEN 'eviction_requested'
                        WHEN (SELECT bool_or(is_available) FROM located_replicas
                              WHERE file_id = replica.file_id AND replica_id + 0 < replica.replica_id) THEN 'spare'
-                       WHEN is_pinned THEN 'recall' ELSE 'cached' END
+                       WHEN is_pinned THEN 'recall' WHEN has_archive_job THEN 'repack_queued' ELSE 'cached' END
            FROM file_states WHERE file_id = replica.file_id) state
 FROM replicas replica;
 
@@ -100,8 +100,9 @@ DECLARE
   costs jsonb := (SELECT jsonb_object_agg(tape_id, get_read_cost(tape_id))
                   FROM (SELECT DISTINCT tape_id + 0 tape_id FROM segments WHERE file_id = ANY (file_ids)) used);
 BEGIN
-  INSERT INTO recall_jobs AS queued (file_id, tape_id, position, size, created_at_s, user_name, request_file_count)
-  SELECT file_id, tape_id, position, size, get_time(), coalesce(owner.user_name, ''), coalesce(owner.file_count, 1e9)
+  INSERT INTO recall_jobs AS queued (file_id, tape_id, position, size, created_at_s, user_name, request_file_count, shared_users)
+  SELECT file_id, tape_id, position, size, get_time(), coalesce(owner.user_name, ''), coalesce(owner.file_count, 1e9),
+         (SELECT array_agg(DISTINCT user_name) FROM stage_files WHERE file_id = files.file_id HAVING min(user_name) <> max(user_name))
   FROM files CROSS JOIN LATERAL (
     SELECT tape_id, position
     FROM (SELECT *, (costs->(tape_id::text))::int cost,
@@ -118,10 +119,10 @@ BEGIN
   WHERE file_id = ANY (file_ids)
   ON CONFLICT (file_id) DO UPDATE
   SET tape_id = excluded.tape_id, position = excluded.position, user_name = excluded.user_name,
-      request_file_count = excluded.request_file_count,
+      request_file_count = excluded.request_file_count, shared_users = excluded.shared_users,
       created_at_s = CASE queued.user_name WHEN excluded.user_name THEN queued.created_at_s ELSE get_time() END
-  WHERE (queued.tape_id, queued.position, queued.user_name, queued.request_file_count)
-        <> (excluded.tape_id, excluded.position, excluded.user_name, excluded.request_file_count);
+  WHERE (queued.tape_id, queued.position, queued.user_name, queued.request_file_count, queued.shared_users)
+        IS DISTINCT FROM (excluded.tape_id, excluded.position, excluded.user_name, excluded.request_file_count, excluded.shared_users);
 END $$;
 
 -- Creates and removes the jobs, pins and notices that the files' states call for. Repack, repair and recall are all

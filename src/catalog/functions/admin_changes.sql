@@ -62,6 +62,21 @@ BEGIN
   RETURN count_items((SELECT count(*) FROM nodes WHERE name = ANY (names)));
 END $$;
 
+CREATE FUNCTION remove_nodes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  names text[] := to_text_array(request->'names');
+  node_ids int[] := ARRAY(SELECT node_id FROM nodes WHERE name = ANY (names) ORDER BY node_id FOR UPDATE);
+  refusal jsonb;
+BEGIN
+  refusal := coalesce(check_names('node', names, ARRAY(SELECT name FROM nodes)), (
+    SELECT fail('invalid_argument', format('node %s is alive; only a dead node can be removed', name))
+    FROM nodes WHERE node_id = ANY (node_ids) AND is_alive LIMIT 1));
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  UPDATE nodes SET is_removed = true WHERE node_id = ANY (node_ids);
+  DELETE FROM drives WHERE node_id = ANY (node_ids);
+  RETURN count_items(cardinality(node_ids));
+END $$;
+
 -- Returns the error if two of the pools have tapes in one failure domain, counting a planned tape of `added_pool_id` in
 -- `added_library_id`. Precondition: the cluster's row is locked, which serializes changes of pools and classes.
 CREATE FUNCTION check_failure_domains(class_name text, pool_ids int[], added_pool_id int, added_library_id int) RETURNS jsonb

@@ -80,7 +80,7 @@ BEGIN
     SELECT name source, coalesce((SELECT regexp_replace(message, '\d+', name) FROM pools
                                   WHERE starts_with(message, format('pool %s ', pool_id))), message) message
     FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
-    UNION ALL SELECT name, 'the node is down' FROM nodes WHERE NOT is_alive AND NOT is_draining
+    UNION ALL SELECT name, 'the node is down' FROM nodes WHERE NOT (is_alive OR is_draining OR is_removed)
     UNION ALL SELECT 'cluster', 'no scheduler is leading, so no tape is mounted and nothing is purged'
     FROM scheduler_state WHERE get_time() - ticked_at_s > 10) alarm);
 END $$;
@@ -111,7 +111,7 @@ BEGIN
     'nodes', (
       SELECT jsonb_build_object('total_count', count(*), 'alive_count', count(*) FILTER (WHERE is_alive),
                                 'leader', min(name) FILTER (WHERE incarnation = (SELECT incarnation FROM leader)))
-      FROM nodes));
+      FROM nodes WHERE NOT is_removed));
 END $$;
 
 -- Only the leader deletes deltas, when it folds them, so the ring has one writer.

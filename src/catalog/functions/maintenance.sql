@@ -79,6 +79,26 @@ BEGIN
   RETURN count_items(1 + coalesce(cardinality(file_ids), 0));
 END $$;
 
+-- The lock on the node's row keeps it from registering during a step.
+CREATE FUNCTION purge_removed_nodes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  row_limit int := request->>'limit';
+  node int;
+  file_ids bigint[];
+  notice_count int;
+BEGIN
+  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  FOREACH node IN ARRAY ARRAY(SELECT node_id FROM nodes WHERE is_removed FOR SHARE) LOOP
+    file_ids := lock_files(ARRAY(SELECT file_id FROM replicas WHERE node_id = node LIMIT row_limit));
+    DELETE FROM replicas WHERE file_id = ANY (file_ids) AND node_id + 0 = node;
+    PERFORM reconcile_files(file_ids);
+    DELETE FROM replica_notices WHERE ctid = ANY (ARRAY(SELECT ctid FROM replica_notices WHERE node_id = node LIMIT 10 * row_limit));
+    GET DIAGNOSTICS notice_count = ROW_COUNT;
+    IF notice_count + cardinality(file_ids) > 0 THEN RETURN count_items(notice_count + cardinality(file_ids)); END IF;
+  END LOOP;
+  RETURN count_items(0);
+END $$;
+
 CREATE FUNCTION sweep_repacks(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit int := request->>'limit';

@@ -108,6 +108,7 @@ BEGIN
                    verified_at_s = CASE WHEN (request->'is_verified')::boolean THEN get_time() ELSE verified_at_s END,
                    retry_at_s = CASE WHEN has_failed THEN get_time() + (request->'retry_delay_s')::float8 END,
                    failed_at_s = CASE WHEN has_failed THEN get_time() END,
+                   failed_load_count = CASE WHEN mount.has_begun THEN 0 ELSE failed_load_count + has_failed::int END,
                    failed_drive_id = CASE WHEN has_failed THEN mount.drive_id END
   WHERE tape_id = mount.tape_id AND mount.kind <> 'unload';
   PERFORM store_drive_status(request->'status');

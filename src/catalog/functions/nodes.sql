@@ -73,8 +73,8 @@ BEGIN
     VALUES (request->>'name', request->>'role', request->>'url', request->>'failure_domain', started.incarnation, true,
             request->>'role' <> 'buffer')
     ON CONFLICT (name) DO UPDATE
-    SET (role, url, failure_domain, incarnation, is_alive, is_ready) =
-        (excluded.role, excluded.url, excluded.failure_domain, excluded.incarnation, true, excluded.is_ready)
+    SET (role, url, failure_domain, incarnation, is_alive, is_ready, is_removed) =
+        (excluded.role, excluded.url, excluded.failure_domain, excluded.incarnation, true, excluded.is_ready, false)
     RETURNING node_id INTO started.node_id;
     UPDATE incarnations SET node_id = started.node_id WHERE incarnation = started.incarnation;
   END IF;
@@ -91,7 +91,8 @@ BEGIN
   SELECT * INTO node FROM nodes WHERE incarnation = (request->>'incarnation')::bigint;
   IF NOT FOUND THEN RETURN fail_fenced('incarnation'); END IF;
   IF NOT node.is_alive THEN
-    UPDATE nodes SET is_alive = true WHERE incarnation = node.incarnation;
+    UPDATE nodes SET is_alive = true WHERE incarnation = node.incarnation AND NOT is_removed;
+    IF NOT FOUND THEN RETURN fail_fenced('incarnation'); END IF;
     PERFORM start_repair(node.node_id);
   END IF;
   UPDATE incarnations SET heartbeat_count = heartbeat_count + 1, report = request->'report'

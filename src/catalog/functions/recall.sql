@@ -68,3 +68,42 @@ BEGIN
   END IF;
   RETURN '{}';
 END $$;
+
+-- See maintenance_operations.h.
+CREATE FUNCTION reassign_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
+  file_ids bigint[];
+BEGIN
+  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  file_ids := ARRAY(SELECT file_id FROM recall_jobs
+                    WHERE user_name = ANY (blocked_users) AND shared_users IS NOT NULL AND NOT shared_users <@ blocked_users
+                    LIMIT (request->>'limit')::int);
+  PERFORM reconcile_files(file_ids);
+  RETURN count_items(cardinality(file_ids));
+END $$;
+
+CREATE VIEW unloadable_tapes AS SELECT tape_id, failed_at_s FROM tapes WHERE failed_at_s IS NOT NULL AND failed_load_count >= 4;
+
+-- True if each healthy copy is on a disabled tape, or on an unloadable one that was tried after the job was queued.
+CREATE FUNCTION has_no_loadable_copy(job recall_jobs) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN NOT EXISTS (
+    SELECT FROM tape_copies WHERE file_id = job.file_id AND (is_healthy OR tape_id + 0 = job.tape_id)
+    AND NOT (SELECT is_disabled FROM tapes WHERE tape_id = tape_copies.tape_id)
+    AND (SELECT failed_at_s + 0 > job.created_at_s FROM unloadable_tapes WHERE tape_id = tape_copies.tape_id) IS NOT TRUE);
+END $$;
+
+CREATE FUNCTION fail_unloadable_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE file_ids bigint[];
+BEGIN
+  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  file_ids := lock_files(ARRAY(
+    SELECT file_id FROM recall_jobs job
+    WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM unloadable_tapes)) AND user_name <> '' AND has_no_loadable_copy(job)
+    LIMIT (request->>'limit')::int));
+  file_ids := ARRAY(SELECT file_id FROM recall_jobs job WHERE file_id = ANY (file_ids) AND has_no_loadable_copy(job));
+  PERFORM fail_stage_files(file_ids, 'the recall failed and can be retried: no tape with a copy of the file could be loaded');
+  PERFORM finish_pins(file_ids);
+  RETURN count_items(cardinality(file_ids));
+END $$;

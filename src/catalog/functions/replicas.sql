@@ -128,15 +128,19 @@ DECLARE
   node int := lock_incarnation(request);
   file_ids bigint[] := select_ids(request, '$.replicas[*].file_id');
   replica_ids bigint[] := select_ids(request, '$.replicas[*].replica_id');
+  repack_ids bigint[];
 BEGIN
   IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
   PERFORM lock_files(file_ids);
   DELETE FROM replicas
   WHERE file_id = ANY (file_ids) AND node_id + 0 = node AND replica_id + 0 = ANY (replica_ids)
-        AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested');
+        AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested', 'repack_queued');
   INSERT INTO replica_notices (replica_id, file_id, node_id) SELECT *, node FROM unnest(replica_ids, file_ids);
-  -- A request that waited for pin budget may now need a recall.
-  PERFORM reconcile_locked_files(ARRAY(SELECT file_id FROM stage_files WHERE file_id = ANY (file_ids) AND state = 'submitted'));
+  -- A repack, or a request that waited for pin budget, may now need a recall. Its publish queues the archive jobs again.
+  repack_ids := ARRAY(SELECT file_id FROM archive_jobs WHERE file_id = ANY (file_ids)
+                      AND (SELECT is_archived AND is_on_disk IS NOT TRUE FROM file_states WHERE file_id = archive_jobs.file_id));
+  IF repack_ids <> '{}' THEN DELETE FROM archive_jobs WHERE file_id = ANY (repack_ids) AND mount_id + 0 IS NULL; END IF;
+  PERFORM reconcile_locked_files(repack_ids || ARRAY(SELECT file_id FROM stage_files WHERE file_id = ANY (file_ids) AND state = 'submitted'));
   -- A spare replica elsewhere may now be the only one.
   INSERT INTO replica_notices (replica_id, file_id, node_id)
   SELECT replica_id, file_id, node_id FROM replicas WHERE file_id = ANY (file_ids) AND node_id <> node

@@ -159,7 +159,7 @@ BEGIN
   WHERE file_id = ANY (file_ids) AND state = 'completed' AND request->>'user' IN ('', user_name);
   UPDATE replicas SET is_eviction_requested = true
   WHERE file_id = ANY (file_ids) AND NOT (SELECT is_pinned FROM file_states WHERE file_id = replicas.file_id)
-        AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested');
+        AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested', 'repack_queued');
   GET DIAGNOSTICS eviction_count = ROW_COUNT;
   PERFORM finish_pins(file_ids);
   RETURN count_items(eviction_count);

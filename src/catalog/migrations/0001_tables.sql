@@ -34,7 +34,8 @@ CREATE TABLE nodes (
   incarnation bigint NOT NULL UNIQUE,
   is_alive boolean NOT NULL,
   is_ready boolean NOT NULL,
-  is_draining boolean NOT NULL DEFAULT false
+  is_draining boolean NOT NULL DEFAULT false,
+  is_removed boolean NOT NULL DEFAULT false  -- The row stays, so that check_catalog knows the node if it returns.
 );
 
 -- One row for each process start. Heartbeats write here, so that they never wait for a lock on the node's row.
@@ -175,6 +176,7 @@ CREATE TABLE tapes (
   retry_at_s float8,
   failed_at_s float8,
   failed_drive_id int,
+  failed_load_count int NOT NULL DEFAULT 0,  -- Consecutive mounts that failed before they began.
   verified_at_s float8 NOT NULL DEFAULT 0
 ) WITH (fillfactor = 50);
 CREATE INDEX ON tapes (failed_at_s) WHERE failed_at_s IS NOT NULL;
@@ -260,8 +262,10 @@ CREATE TABLE recall_jobs (
   failed_mount_id bigint,
   tape_id int NOT NULL,
   attempt_count int NOT NULL DEFAULT 0,
-  user_name text NOT NULL  -- Empty for repack and repair.
+  user_name text NOT NULL,  -- Empty for repack and repair.
+  shared_users text[]  -- All who wait for the file, if they are several.
 );
+CREATE INDEX ON recall_jobs (user_name) WHERE shared_users IS NOT NULL;
 CREATE INDEX ON recall_jobs (tape_id, position);
 
 CREATE TABLE stage_requests (
