@@ -88,8 +88,9 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       {"wal_receiver_timeout", "15s"},
       {"deadlock_timeout", "100ms"},
       {"autovacuum_naptime", "2s"},
-      {"autovacuum_max_workers", "6"},
-      {"autovacuum_vacuum_cost_limit", "4000"},
+      {"autovacuum_max_workers", "12"},
+      // Vacuum does not wait for the standby, so commits queue behind its WAL. This is 80 MB/s of dirtied pages.
+      {"autovacuum_vacuum_cost_limit", "400"},
       {"work_mem", "16MB"},
       {"random_page_cost", "1.1"},
       {"jit", "off"},

@@ -333,13 +333,13 @@ CREATE TABLE traffic_samples (
 ) WITH (fillfactor = 50);
 
 -- The rows of these tables are short-lived. Vacuum them by dead row count, not by fraction, and never truncate them,
--- which takes an exclusive lock.
+-- which takes an exclusive lock. With its own cost limit, a table does not share that of the large tables' vacuums.
 DO $$
 DECLARE table_name text;
 BEGIN
   FOREACH table_name IN ARRAY '{scheduler_state, purge_queue, uploads, replica_notices, tapes, drives, mounts,
                                 archive_jobs, recall_jobs, queue_summaries, queue_deltas, changed_tapes}'::text[] LOOP
     EXECUTE format('ALTER TABLE %I SET (autovacuum_vacuum_threshold = 2000, autovacuum_vacuum_scale_factor = 0.05,
-                    autovacuum_vacuum_cost_delay = 0, vacuum_truncate = off, vacuum_index_cleanup = on)', table_name);
+                    autovacuum_vacuum_cost_limit = 400, vacuum_truncate = off, vacuum_index_cleanup = on)', table_name);
   END LOOP;
 END $$;
