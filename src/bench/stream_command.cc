@@ -28,6 +28,8 @@ CLI::App* add_stream_command(CLI::App& app, StreamOptions& options) {
   command->add_option("--start-unix-s", options.start_unix_s, "Start at this time");
   command->add_option("--duration-s", options.duration_s, "No PUT, recall or repeated GET starts after this (10)");
   command->add_option("--drain-timeout-s", options.drain_timeout_s, "The limit for retries and the drain (120)");
+  command->add_option("--poll-interval-s", options.poll_interval_s, "Between polls of the localities (0.2)")
+      ->check(CLI::PositiveNumber);
   command->add_option("--put-streams", options.put_stream_count, "Concurrent PUTs")->check(CLI::Range(0, 10'000));
   command->add_option("--put-count", options.max_put_count, "Stop after this many PUTs");
   add_quantity("--put-bytes-per-s", options.put_bytes_per_s, "Start PUTs at this rate");

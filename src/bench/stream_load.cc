@@ -14,7 +14,6 @@ namespace {
 
 using catalog::Locality;
 
-constexpr double kPollIntervalS = 0.2;
 constexpr size_t kMaxReportedErrorCount = 20;
 
 struct StreamFile {
@@ -223,7 +222,7 @@ class StreamLoad {
   }
 
   void follow_files() {
-    for (bool is_finished = false; !is_finished && sleep_for(kPollIntervalS, call_options_.stop);) {
+    for (bool is_finished = false; !is_finished && sleep_for(options_.poll_interval_s, call_options_.stop);) {
       const bool is_input_complete = writer_count_ == 0 && (options_.recall_bytes_per_s == 0 || !is_running());
       {
         const std::scoped_lock lock(mutex_);

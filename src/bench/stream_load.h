@@ -27,6 +27,7 @@ struct StreamOptions {
   double start_unix_s = 0;
   double duration_s = 10;
   double drain_timeout_s = 120;
+  double poll_interval_s = 0.2;
   int put_stream_count = 0;
   std::optional<int64_t> max_put_count;
   int64_t put_bytes_per_s = 0;

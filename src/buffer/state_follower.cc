@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/fault_point.h"
+#include "node/poll_interval.h"
 
 namespace fta::buffer {
 namespace {
@@ -33,7 +34,9 @@ StateFollower::StateFollower(node::NodeContext& context, LocalReplicas& local)
       follower_(std::bind_front(&StateFollower::follow_catalog, this)) {}
 
 void StateFollower::follow_catalog(const std::stop_token& stop) {
-  while (local_.poll_trigger.begin_poll(context_.config.settings.notice_poll_interval_s, stop)) {
+  const double interval_s =
+      node::get_poll_interval_s(context_.config, Role::buffer, context_.config.settings.notice_poll_interval_s);
+  while (local_.poll_trigger.begin_poll(interval_s, stop)) {
     const Status status =
         poll_notices().and_then([&] { return evict_replicas(); }).and_then([&] { return abort_stale_uploads(); });
     if (!status && sleep_for(kRetryDelayS, stop)) {

@@ -4,6 +4,7 @@
 #include <prometheus/gauge.h>
 #include <spdlog/spdlog.h>
 
+#include "node/poll_interval.h"
 #include "tape/drive_worker.h"
 #include "tape/library_audit.h"
 #include "tape/simulated_drive.h"
@@ -61,10 +62,10 @@ class RunningTapeServer final : public TapeServer {
   }
 
   void sync_drives(const std::stop_token& stop) {
+    const double interval_s = node::get_poll_interval_s(context_.config, Role::tape, kSyncIntervalS);
     {
       std::unique_lock lock(mutex_);
-      sync_requested_.wait_for(lock, stop, Seconds(kSyncIntervalS - kMinSyncIntervalS),
-                               [&] { return is_sync_requested_; });
+      sync_requested_.wait_for(lock, stop, Seconds(interval_s - kMinSyncIntervalS), [&] { return is_sync_requested_; });
       is_sync_requested_ = false;
     }
     catalog::SyncDrives request{.incarnation = context_.membership.incarnation()};

@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+"""Prints an inventory for a trusted network in which each worker has a buffer node, a tape server and a library.
+
+Consecutive workers belong to alternating pools. The catalog members also run the two schedulers.
+"""
+
+import argparse
+
+
+def format_host(name: str, nodes: list[str], tape_count: int = 0) -> str:
+    text = f'\n[[hosts]]\nname = "{name}"\nlisten_address = "0.0.0.0"\nnodes = [{", ".join(nodes)}]\n'
+    return text + (f"libraries = [{{tapes = {tape_count}}}]\n" if tape_count else "")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--catalog-hosts", nargs="+", required=True)
+    parser.add_argument("--worker-hosts", nargs="+", required=True)
+    parser.add_argument("--buffer-hosts", nargs="*", default=[], help="hosts with only a buffer node")
+    parser.add_argument("--directory", default="/var/lib/fta")
+    parser.add_argument("--secrets-directory", default="/etc/fta/secrets")
+    parser.add_argument("--drives", type=int, default=2, help="per worker")
+    parser.add_argument("--tapes", type=int, default=8, help="per worker")
+    parser.add_argument("--setting", action="append", default=[], help="a line of TOML for [settings]")
+    options = parser.parse_args()
+    print(f'directory = "{options.directory}"\nsecrets_directory = "{options.secrets_directory}"\n')
+    print("\n".join(["[settings]", "allow_plaintext = true", *options.setting]))
+    for index, name in enumerate(reversed(options.catalog_hosts)):
+        print(format_host(name, ['{role = "catalog"}'] + ['{role = "scheduler"}'] * (index < 2)), end="")
+    for name in options.worker_hosts:
+        nodes = ['{role = "buffer"}', f'{{role = "tape", drives = {options.drives}}}']
+        print(format_host(name, nodes, options.tapes), end="")
+    for name in options.buffer_hosts:
+        print(format_host(name, ['{role = "buffer"}']), end="")
+
+
+if __name__ == "__main__":
+    main()
