@@ -29,3 +29,13 @@ Tests are in `tests/catalog/` unless a path is given.
 | Notices for a node that never returns accumulate | Nothing could declare it gone | `fta node remove`. The node's row stays: without its heartbeat count, its return would look like a restored catalog and halt the cluster | `test_removed_node_keeps_no_rows_and_can_return_with_a_last_copy` |
 | An admitted upload gets 507 in mid-stream | Its reservation counts on evictable replicas, and a pin can win the race for them | None. P4 and P5 hold, and `docs/api.md` says so. Evicting before the admission would put a commit and an unlink before the first byte | `test_upload_whose_space_is_pinned_after_its_admission_is_refused_explicitly` in `tests/system` |
 | System tests accept an audit that could not reach a node | `check_audit` looked only at the violations | It requires `is_complete` | |
+
+## Found on separate machines
+
+See [fault-campaign-machines.md](fault-campaign-machines.md).
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After a power loss the catalog waits for all three members for ever (seed 12) | A former primary had fetched the new timeline's history file and was restarted before its rewind. PostgreSQL then exits with "requested timeline 5 is not a child of this server's history" | The supervisor removes the history files of timelines for which the member has no WAL | `test_member_that_has_fetched_the_history_of_an_earlier_fork_starts` in `tests/system` |
+| After a clock step a primary runs without standbys, and Patroni keeps trying to start a second server (seed 12) | Patroni compares the start time in `postmaster.pid` with one derived from the boot time, which moves with the clock | It compares the process's working directory | `test_patroni_recognizes_a_postmaster_that_started_before_a_clock_step` in `tests/system` |
+| A pin of 1 s is still held after four minutes (seed 10) | It was granted while the primary's clock was an hour ahead. A forward step would also have ended pins early | Pins expire by `uptime_s` | `test_clock_step_neither_ends_nor_extends_a_pin` |

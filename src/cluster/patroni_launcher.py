@@ -1,15 +1,17 @@
 """Runs Patroni with one rule added: a primary that has lost the leader key never gets it back without a promotion.
 
 Patroni 3.0.2 breaks that rule in two ways, and then rewinds the real primary, with its acknowledged commits. See
-journal/catalog-failover.md. Two more changes shorten outages. The supervisor embeds this file.
+journal/catalog-failover.md. Three more changes shorten outages. The supervisor embeds this file.
 """
 
+import os
 from typing import Any
 
 from patroni.__main__ import main
 from patroni.dcs import catch_return_false_exception
 from patroni.dcs.etcd3 import Etcd3
 from patroni.ha import Ha, _MemberStatus
+from patroni.postgresql.postmaster import PostmasterProcess
 
 original_is_healthiest_node = Ha.is_healthiest_node
 original_fetch_node_status = Ha.fetch_node_status
@@ -43,11 +45,20 @@ def handle_dcs_error(ha: Any) -> Any:
     return "etcd is not accessible" if ha.is_leader() else original_handle_dcs_error(ha)
 
 
+def is_postmaster_process(process: Any) -> bool:
+    """Compares the working directory. The original compares start times, which differ after a step of the clock."""
+    try:
+        return os.path.samefile(f"/proc/{process.pid}/cwd", process._postmaster_pid["data_dir"])
+    except (OSError, KeyError):
+        return False
+
+
 assert hasattr(Etcd3, "_update_leader"), "unsupported Patroni version"
 Etcd3._update_leader = catch_return_false_exception(renew_leader_key)
 Ha.is_healthiest_node = is_healthiest_node
 Ha.fetch_node_status = fetch_node_status
 Ha._handle_dcs_error = handle_dcs_error
+PostmasterProcess._is_postmaster_process = is_postmaster_process
 
 if __name__ == "__main__":
     main()

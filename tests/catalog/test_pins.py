@@ -40,3 +40,17 @@ def test_one_user_cannot_pin_the_whole_share(catalog):
     stage = catalog.build_stage(paths[10]) | {"user": "other"}
     catalog.require("stage_files", **stage)
     assert catalog.query("SELECT state FROM stage_files WHERE user_name = 'other'") == [("completed",)]
+
+
+@pytest.mark.parametrize("step_s", [-10 ** 7, 10 ** 7])
+def test_clock_step_neither_ends_nor_extends_a_pin(catalog, step_s):
+    def count_pins():
+        catalog.maintain()
+        return catalog.get_value("SELECT count(pin_expires_at_s) FROM stage_files")
+    catalog.put("/f")
+    catalog.stage("/f")
+    catalog.query("CREATE OR REPLACE FUNCTION get_time() RETURNS float8 LANGUAGE sql STABLE "
+                  f"RETURN date_part('epoch', statement_timestamp()) + {step_s}")
+    assert count_pins() == 1
+    catalog.query("UPDATE scheduler_state SET uptime_s = uptime_s + (SELECT pin_lifetime_s FROM stage_files)")
+    assert count_pins() == 0

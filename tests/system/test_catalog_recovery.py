@@ -389,6 +389,32 @@ def test_operator_can_force_a_promotion_without_a_lost_member(catalog):
     catalog.check_recovery()
 
 
+def test_member_that_has_fetched_the_history_of_an_earlier_fork_starts(catalog):
+    _, _, other = catalog.get_roles()
+    catalog.kill_all()
+    wal_directory = catalog.get_data_directory(other) / "postgresql" / "pg_wal"
+    newest_path = max(wal_directory.glob("*.history"))
+    timeline = int(newest_path.stem, 16)
+    # The member's last checkpoint lies after this fork.
+    (wal_directory / f"{timeline + 1:08X}.history").write_text(f"{timeline - 1}\t0/1000000\tno recovery target specified\n")
+    catalog.start(*MEMBERS)
+    catalog.check_recovery()
+
+
+def test_patroni_recognizes_a_postmaster_that_started_before_a_clock_step(catalog, tmp_path):
+    directory = catalog.get_data_directory(MEMBERS[0])
+    lines = (directory / "postgresql" / "postmaster.pid").read_text().splitlines()
+
+    def is_recognized(pid):
+        (tmp_path / "postmaster.pid").write_text("\n".join([str(pid), lines[1], str(int(lines[2]) - 3600), *lines[3:]]))
+        return subprocess.check_output([
+            sys.executable, "-c", "import runpy, sys; "
+            "print(runpy.run_path(sys.argv[1])['PostmasterProcess'].from_pidfile(sys.argv[2]) is not None)",
+            directory / "bin" / "patroni", tmp_path], text=True).strip() == "True"
+    assert is_recognized(lines[0])
+    assert not is_recognized(os.getpid())
+
+
 def list_stored_files(cluster):
     directories = cluster.library_directories + [cluster.get_data_directory(name)
                                                  for name in cluster.get_node_names("buffer")]

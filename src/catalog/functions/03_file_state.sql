@@ -147,7 +147,7 @@ BEGIN
                        (SELECT count(*) > 0 FROM segments WHERE file_id = state.file_id) has_segment) derived;
   IF ids.to_archive IS NOT NULL THEN PERFORM queue_archive_jobs(ids.to_archive); END IF;
   IF ids.to_pin IS NOT NULL THEN
-    UPDATE stage_files SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = get_time() + pin_lifetime_s
+    UPDATE stage_files SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = get_uptime() + pin_lifetime_s
     WHERE file_id = ANY (ids.to_pin) AND state = 'submitted';
     UPDATE replicas SET is_eviction_requested = false WHERE file_id = ANY (ids.to_pin) AND is_eviction_requested;
   END IF;

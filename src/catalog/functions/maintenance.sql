@@ -150,7 +150,7 @@ END $$;
 
 CREATE FUNCTION expire_pins(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  now_s float8 := get_time();
+  now_s float8 := get_uptime();
   file_ids bigint[];
 BEGIN
   IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;

@@ -284,7 +284,7 @@ CREATE TABLE stage_files (
   file_id bigint,
   size bigint,
   pin_lifetime_s float8 NOT NULL,
-  pin_expires_at_s float8,
+  pin_expires_at_s float8,  -- Compared with uptime_s, so that a step of the clock neither ends nor extends a pin.
   finished_at_s float8,
   state text NOT NULL,
   user_name text NOT NULL,
