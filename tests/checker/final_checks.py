@@ -14,6 +14,7 @@ IDLE_STATUS_VALUES = {
     "tape.damaged_copy_count": "stuck_job", "buffer.pinned_files": "leaked_pin", "buffer.pinned_bytes": "leaked_pin",
     "tape.dead_bytes": "unreclaimed_space", "reclaim.oldest_delete_age_s": "unreclaimed_space",
 }
+LABEL_BYTES = 67
 HELD_BYTES_METRICS = [f"fta_buffer_node_{name}_bytes" for name in ("ingest", "recall", "repack")]
 
 
@@ -46,7 +47,8 @@ def check_storage(files: dict[str, Record], versions: Versions, summaries: list[
                 yield Violation(kind, f"{path} (file {entry['file_id']}): expected {expected}, found {found}")
     for tape in tapes:
         orphans = [segment["file_id"] for (name, _), segment in segments.items() if name == tape["name"]]
-        if orphans or "error" in tape:
+        # An injected fault can damage the label of a tape that holds nothing else.
+        if orphans or ("error" in tape and tape["size"] > LABEL_BYTES):
             yield Violation("orphan_on_tape", f"{tape['name']} has the files {orphans}; {tape.get('error', '')}")
     for replica in replicas.values():
         yield Violation("orphan_on_disk", str(replica))

@@ -60,7 +60,7 @@ def describe_tape_copy(library_directory: pathlib.Path, copy: Record) -> Record:
 
 
 def describe_tape(path: pathlib.Path) -> Record:
-    description: Record = {"name": path.stem, "segments": []}
+    description: Record = {"name": path.stem, "size": path.stat().st_size, "segments": []}
     with path.open("rb") as tape:
         try:
             if tape.peek(1) and not read_record(tape, b"L").startswith(b"FTA-TAPE\x01\x00"):

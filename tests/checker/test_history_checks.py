@@ -184,7 +184,7 @@ FINAL_RECORDS = {
         "event": "final_state", "status": create_status(), "files": {PATH: create_entry()},
         "audit": {"violations": [], "is_complete": True},
         "metrics": {"node": {f"fta_buffer_node_{name}_bytes": 0 for name in ("ingest", "recall", "repack")}}},
-    "summary": {"tapes": [{"name": f"tape-{index}", "segments": [create_segment()]} for index in range(2)],
+    "summary": {"tapes": [{"name": f"tape-{index}", "size": 68, "segments": [create_segment()]} for index in range(2)],
                 "replicas": [{"replica_id": 7, **create_segment()}]},
 }
 
