@@ -4,10 +4,10 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # A system test runs a whole cluster, but mostly waits.
 TEST_WORKER_COUNT ?= $(shell expr $(CORE_COUNT) / 3 + 1)
-CXX_FILES := $(sort $(wildcard src/*/*.h src/*/*.cc src/*/*/*.h src/*/*/*.cc))
+CXX_FILES := $(sort $(wildcard src/*/*.h src/*/*.cc src/*/*/*.h src/*/*/*.cc tests/fuzz/*.h tests/fuzz/*.cc))
 PYTHON_PROGRAMS := $(wildcard bench/*.py tools/*.py src/*/*.py) $(filter-out tests/checker/test_%,$(wildcard tests/checker/*.py))
 
-.PHONY: build demo test test-build lint unit-test system-test format packages test-packages clean
+.PHONY: build demo test test-build lint unit-test system-test fuzz format packages test-packages clean
 .NOTPARALLEL:
 
 build: packages
@@ -28,13 +28,19 @@ lint: test-packages
 	$(PYTHON) -m flake8
 	$(if $(PYTHON_PROGRAMS),$(PYTHON) -m mypy $(PYTHON_PROGRAMS))
 	cmake --preset test --log-level=WARNING
-	printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -n 1 -P $(CORE_COUNT) clang-tidy --quiet -p build/test
+	printf '%s\n' $(filter src/%.cc,$(CXX_FILES)) | xargs -n 1 -P $(CORE_COUNT) clang-tidy --quiet -p build/test
 
 unit-test: test-build
 	ctest --test-dir build/$(PRESET) --output-on-failure --parallel $(CORE_COUNT)
 
 system-test: test-build
 	FTA_BIN_DIRECTORY=build/$(PRESET)/bin $(PYTHON) -m pytest -n $(TEST_WORKER_COUNT) --durations=10 $(PYTEST_ARGUMENTS)
+
+# Each target runs for $FUZZ_DURATION_S seconds (60).
+fuzz: test-packages
+	cmake --preset fuzz --log-level=WARNING
+	cmake --build build/fuzz --target fuzzers --parallel $(CORE_COUNT)
+	ctest --test-dir build/fuzz --output-on-failure --parallel $(CORE_COUNT)
 
 format:
 	clang-format -i $(CXX_FILES)
