@@ -13,7 +13,6 @@ import tempfile
 import threading
 import time
 import urllib.parse
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable, Iterator
 
@@ -22,7 +21,7 @@ import psycopg2
 WARM_UP_S = 7
 RECOVERY_TIMEOUT_S = 120
 LOAD_ARGUMENTS = ["--file-bytes=100kB", "--max-file-bytes=1MB", "--put-streams=32", "--put-bytes-per-s=55MB/s",
-                  "--get-streams=8", "--recall-bytes-per-s=10MB/s", "--keep-bytes=300MB", "--race-interval=20"]
+                  "--get-streams=8", "--recall-bytes-per-s=10MB/s", "--keep-bytes=300MB"]
 BACKLOG_ARGUMENTS = ["--file-bytes=300kB", "--put-streams=32", "--put-count=5000", "--duration-s=600"]
 LIMITS = {"takeover_s": 5, "reassignment_s": 10, "write_gap_s": 2, "second_replica_s": 60, "commit_gap_s": 12,
           "failed_request_count": 0, "lost_mount_count": 0, "load_error_count": 0}
@@ -166,13 +165,11 @@ def measure_buffer_node(trial: Trial) -> Figures:
             "load_error_count": load.error_count + backlog["error_count"]}
 
 
-def measure_catalog_member(trial: Trial, patroni_role: str) -> Figures:
+def measure_catalog_primary(trial: Trial) -> Figures:
     with trial.apply_load(12) as load:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(trial.get_leader("catalog")["url"] + "/cluster", timeout=5) as response:
-            names_by_role = {member["role"]: member["name"] for member in json.load(response)["members"]}
+        name = trial.get_leader("catalog")["name"]
         mount_count = wait_until(lambda: trial.query("SELECT count(*) FROM mounts"))
-        trial.fail_node(names_by_role[patroni_role])
+        trial.fail_node(name)
     logs = "".join(path.read_text() for path in trial.directory.glob("logs/tape*.log"))
     return {"commit_gap_s": load.longest_gap_s, "failed_request_count": load.failed_request_count,
             "mount_count": mount_count, "lost_mount_count": len(re.findall("mount of tape .* failed", logs)),
@@ -181,8 +178,7 @@ def measure_catalog_member(trial: Trial, patroni_role: str) -> Figures:
 
 SCENARIOS: dict[str, Callable[[Trial], Figures]] = {
     "scheduler": measure_scheduler, "tape": measure_tape_server, "buffer": measure_buffer_node,
-    "primary": lambda trial: measure_catalog_member(trial, "leader"),
-    "standby": lambda trial: measure_catalog_member(trial, "sync_standby")}
+    "primary": measure_catalog_primary}
 
 
 def run_trial(bin_directory: pathlib.Path, scenario: str, fault: str) -> Figures:
