@@ -232,6 +232,16 @@ struct ReportTapeLoss {
   FTA_FIELDS(ReportTapeLoss, tape_id, generation, intact_length)
 };
 
+// The cartridge has data beyond its record, as when an old disk brings back an erased tail. Orders its erasure, unless
+// a write mount or a change of the record explains it.
+struct ReportTapeTail {
+  FTA_OPERATION(report_tape_tail, single, Empty)
+  TapeId tape_id;
+  int64_t generation = 0;
+  int64_t end_of_data = 0;
+  FTA_FIELDS(ReportTapeTail, tape_id, generation, end_of_data)
+};
+
 // One page in id order: of one library, of one tape, or of all.
 struct ListTapes {
   FTA_OPERATION(list_tapes, bulk, std::vector<TapeInfo>)

@@ -40,14 +40,25 @@ Result<T> read_optional_file(const std::filesystem::path& path, T absent, Reader
   return file.error().code == ErrorCode::not_found ? Result<T>(absent) : tl::unexpected(file.error());
 }
 
+Result<int64_t> get_end_of_data(const LibraryConfig& library, const TapeInfo& tape) {
+  return read_optional_file(get_tape_path(library.directory, tape.name), int64_t{0}, std::mem_fn(&File::get_size));
+}
+
+Status report_tail(catalog::Catalog& catalog, const LibraryConfig& library, const TapeInfo& tape) {
+  const int64_t end_of_data = FTA_TRY(get_end_of_data(library, tape));
+  if (end_of_data > tape.end_position && !tape.tail_since_s) {
+    FTA_TRY(catalog.call(catalog::ReportTapeTail{tape.tape_id, tape.generation, end_of_data}));
+  }
+  return {};
+}
+
 // Finds what needs no reading of the tape, except a loss that the catalog knows. `tape` was listed before the files
 // are read, so a suspect is compared with a listing made afterwards: a writer or a relabel may have come in between.
 Result<TapeFinding> inspect_cartridge(node::NodeContext& context, const LibraryConfig& library, const TapeInfo& tape) {
   const std::optional<CartridgeMemory> memory =
       FTA_TRY(read_optional_file(get_memory_path(library.directory, tape.name), CartridgeState{}, read_cartridge_state))
           .memory;
-  const int64_t size = FTA_TRY(
-      read_optional_file(get_tape_path(library.directory, tape.name), int64_t{0}, std::mem_fn(&File::get_size)));
+  const int64_t size = FTA_TRY(get_end_of_data(library, tape));
   const auto find_conflict = [&](const TapeInfo& record) {
     return memory ? find_catalog_conflict(*memory, context.config.cluster_id, record) : std::nullopt;
   };
@@ -133,7 +144,7 @@ Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
   return visit_tapes(context.catalog(), library, [&](const TapeInfo& tape) -> Status {
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context, library, tape));
     if (finding.kind == TapeFinding::Kind::catalog_conflict) context.membership.halt_cluster(finding.detail);
-    if (finding.kind == TapeFinding::Kind::sound) return {};
+    if (finding.kind == TapeFinding::Kind::sound) return report_tail(context.catalog(), library, tape);
     spdlog::error("tape {} has lost data: {}", tape.name, finding.detail);
     FTA_TRY(context.catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length}));
     return {};

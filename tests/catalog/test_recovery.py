@@ -213,3 +213,9 @@ def test_removed_node_keeps_no_rows_and_can_return_with_a_last_copy(catalog):
     catalog.require("mark_node_ready", **node)
     catalog.maintain()
     assert catalog.look_up("/last")["locality"] == "disk"
+
+
+def test_tape_of_an_expired_server_is_avoided_at_first(catalog):
+    catalog.mount(2, "write")
+    catalog.require("expire_node", term=catalog.term, node_id=catalog.servers[0]["node_id"], heartbeat_count=1)
+    assert catalog.query("SELECT tape_id FROM tapes WHERE retry_at_s > failed_at_s") == [(2,)]

@@ -195,13 +195,13 @@ class Cluster:
                 return False
         wait_until(lambda: all(map(is_healthy, names)), description=f"/healthz of {names}")
 
-    def connect_to_catalog(self, name=None):
+    def connect_to_catalog(self, name=None, user="fta", password=None):
         """Returns a psycopg2 connection in autocommit mode, to member `name` or else to the primary."""
         config = self.config["cluster"]
         members = [node for node in config["nodes"] if node["role"] == "catalog" and name in (None, node["name"])]
         connection = psycopg2.connect(
             host=",".join(node["host"] for node in members), port=",".join(str(node["port"]) for node in members),
-            user="fta", dbname="fta", password=config["catalog_password"], connect_timeout=2,
+            user=user, dbname="fta", password=password or config["catalog_password"], connect_timeout=2,
             target_session_attrs="any" if name else "primary")
         connection.autocommit = True
         return connection

@@ -351,3 +351,16 @@ def test_upload_whose_space_is_pinned_after_its_admission_is_refused_explicitly(
     check_contents(cluster, contents)
     cluster.release(request_id, list(contents))
     wait_until(lambda: cluster.put("/large", bytes(17_000_000)).status_code == 201)
+
+
+def test_replica_of_a_file_that_the_catalog_never_issued_halts_the_cluster(undrained_cluster):
+    """R7, for a catalog that has lost the file and yet passes the check of each new connection."""
+    cluster = undrained_cluster
+    write_files(cluster, "/data", 1, endpoint=0)
+    replica_files = list_replica_files(cluster, "buffer-0")
+    cluster.kill("buffer-0")
+    cluster.query_catalog("DELETE FROM entries WHERE NOT is_directory; DELETE FROM files; DELETE FROM replicas; "
+                          "DELETE FROM archive_jobs; DELETE FROM issued_file_ids")
+    cluster.start("buffer-0")
+    wait_until(lambda: cluster.query_catalog("SELECT 1 FROM cluster WHERE halt_reason LIKE '%never issued%'"))
+    assert list_replica_files(cluster, "buffer-0") == replica_files != []

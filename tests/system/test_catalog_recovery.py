@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import pathlib
 import random
@@ -221,6 +222,32 @@ def test_standby_whose_wal_is_gone_is_cloned_again(catalog):
     assert "discarding the data" in catalog.read_log(name)
 
 
+def test_incomplete_clone_that_starts_without_a_primary_is_cloned_again(catalog):
+    primary, synchronous, name = catalog.get_roles()
+    data_directory = catalog.get_data_directory(name) / "postgresql"
+    # The last checkpoint must not be that of the first clone, whose end-of-backup record exists.
+    password = json.loads((catalog.directory / "secrets/secrets.json").read_text())["superuser_password"]
+    for member in (primary, name):
+        with contextlib.closing(catalog.connect_to_catalog(member, user="postgres", password=password)) as connection:
+            connection.cursor().execute("CHECKPOINT")
+        catalog.check_recovery()
+    catalog.kill_all()
+    # A backup label keeps recovery from becoming consistent until an end-of-backup record, which never comes.
+    control = dict(line.split(":", 1) for line in subprocess.check_output(
+        ["/usr/lib/postgresql/15/bin/pg_controldata", data_directory], text=True, env={"LC_ALL": "C"}).splitlines())
+    redo, wal_file, location = (control[f"Latest checkpoint{key}"].strip()
+                                for key in ("'s REDO location", "'s REDO WAL file", " location"))
+    (data_directory / "backup_label").write_text(
+        f"START WAL LOCATION: {redo} (file {wal_file})\nCHECKPOINT LOCATION: {location}\n"
+        "BACKUP METHOD: streamed\nBACKUP FROM: primary\n")
+    log_length = len(catalog.read_log(name))
+    catalog.start(name, synchronous)
+    wait_until(lambda: catalog.read_log(name)[log_length:].count("specified neither primary_conninfo") >= 2,
+               description="Patroni's start of the server")
+    catalog.start(primary)
+    catalog.check_recovery()
+
+
 def test_synchronous_standby_that_lags_in_a_bulk_write_is_promoted(catalog):
     primary, synchronous, other = catalog.get_roles()
     receiver_pids = [pid for name in (synchronous, other) for pid in list_pids(catalog, name, "walreceiver")]
@@ -267,6 +294,24 @@ def test_deposed_primary_acknowledges_nothing(catalog, is_key_vacant):
         assert isinstance(insert.exception(), psycopg2.Error)
     catalog.check_recovery()
     assert catalog.query_catalog("SELECT id FROM public.probe WHERE id < 0", name=primary) == []
+
+
+@pytest.mark.parametrize("method", ["HEAD", "DELETE"])
+def test_no_answer_precedes_the_confirmation_of_a_standby(cluster, method):
+    """R1, for a lookup and for a change."""
+    cluster.write_file("/f", b"content")
+    Catalog(cluster.directory).wait_until_redundant()
+    receiver_pids = wait_until(
+        lambda: len(pids := [pid for name in MEMBERS for pid in list_pids(cluster, name, "walreceiver")]) == 2 and pids)
+    for pid in receiver_pids:
+        os.kill(pid, signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        response = executor.submit(cluster.request, method, "/f")
+        time.sleep(2)
+        is_answered = response.done()
+        for pid in receiver_pids:
+            os.kill(pid, signal.SIGCONT)
+    assert not is_answered and response.result().ok
 
 
 def run_with_patroni_etcd_client(catalog, source):

@@ -70,6 +70,15 @@ def set_library_up(cluster, library_index, is_up):
     cluster.run_fta("drive", "up" if is_up else "down", *drives)
 
 
+def replace_first_library(cluster, source_directory):
+    servers = get_server_names(cluster, 0)
+    cluster.kill(*servers)
+    shutil.rmtree(cluster.library_directories[0])
+    shutil.copytree(source_directory, cluster.library_directories[0])
+    cluster.start(*servers)
+    cluster.wait_until_healthy(*servers)
+
+
 def check_recall_from_first_library(cluster, contents):
     """Proves that the first copies are readable, by leaving no drive for the second ones."""
     cluster.evict(list(contents))
@@ -129,13 +138,25 @@ def test_library_catches_up_after_losing_its_disk(cluster, tmp_path, disk):
     (tmp_path / "empty").mkdir()
     contents |= write_evicted_files(cluster, "/late")
 
-    servers = get_server_names(cluster, 0)
-    cluster.kill(*servers)
-    shutil.rmtree(library_directory)
-    shutil.copytree(tmp_path / disk, library_directory)
-    cluster.start(*servers)
-    cluster.wait_until_healthy(*servers)
+    replace_first_library(cluster, tmp_path / disk)
     check_repair(cluster, contents)
+
+
+@pytest.mark.settings(reclaim_deadline_s=10)
+@pytest.mark.parametrize("origin", ["generation", "tail"])
+def test_deleted_file_that_an_old_disk_brings_back_is_erased_again(cluster, tmp_path, origin):
+    (content,) = write_evicted_files(cluster, file_count=1).values()
+    shutil.copytree(cluster.library_directories[0], tmp_path / "old")
+    tape_path = tmp_path / "old" / get_tape_path(cluster, get_copies(cluster, "/data/0")[0].tape).name
+    if origin == "generation":
+        assert cluster.delete("/data/0").status_code == 204
+        wait_until(lambda: count_tapes_containing(cluster, content) == 0, description="the first erasure")
+        wait_until_no_mount(cluster)
+    else:
+        tape_path.write_bytes(tape_path.read_bytes() + (content := random.randbytes(1000)))
+    replace_first_library(cluster, tmp_path / "old")
+    wait_until(lambda: count_tapes_containing(cluster, content) == 0, description="the erasure")
+    cluster.check_audit()
 
 
 @pytest.mark.settings(tape_verify_interval_s=2)

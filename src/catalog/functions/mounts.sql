@@ -131,10 +131,20 @@ END $$;
 CREATE FUNCTION report_tape_loss(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE new_length bigint := request->>'intact_length';
 BEGIN
-  UPDATE tapes SET intact_length = new_length, is_repacking = true
+  -- An old disk can hold deleted files that are booked nowhere, so the tape is due for a relabel even if it is scratch.
+  UPDATE tapes SET intact_length = new_length, is_repacking = true, tail_since_s = coalesce(tail_since_s, get_time()),
+                   oldest_delete_at_s = coalesce(oldest_delete_at_s, get_time())
   WHERE tape_id = (request->>'tape_id')::int AND generation = (request->>'generation')::bigint
         AND new_length < coalesce(intact_length, end_position);
   IF FOUND THEN PERFORM start_sweep((request->>'tape_id')::int); END IF;
+  RETURN '{}';
+END $$;
+
+CREATE FUNCTION report_tape_tail(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tapes SET tail_since_s = get_time()
+  WHERE tape_id = (request->>'tape_id')::int AND end_position < (request->>'end_of_data')::bigint AND tail_since_s IS NULL
+        AND generation = (request->>'generation')::bigint AND (SELECT true FROM mounts WHERE tape_id = tapes.tape_id AND kind = 'write') IS NULL;
   RETURN '{}';
 END $$;
 

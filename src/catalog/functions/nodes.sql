@@ -114,13 +114,20 @@ BEGIN
 END $$;
 
 CREATE FUNCTION expire_node(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE node nodes;
+DECLARE
+  node nodes;
+  tape_ids int[];
 BEGIN
   IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
   SELECT * INTO node FROM nodes WHERE node_id = (request->>'node_id')::int FOR UPDATE;
   IF node.is_alive AND (SELECT heartbeat_count FROM incarnations WHERE incarnation = node.incarnation)
                        = (request->>'heartbeat_count')::bigint THEN
     UPDATE nodes SET is_alive = false WHERE node_id = node.node_id;
+    -- A server that is only paused keeps its cartridges, and a load would wait for them. Other tapes get the work first.
+    tape_ids := ARRAY(SELECT tape_id FROM mounts WHERE node_id = node.node_id AND has_begun)
+                || ARRAY(SELECT loaded_tape_id FROM drives WHERE node_id = node.node_id);
+    PERFORM lock_tapes(tape_ids || ARRAY(SELECT tape_id FROM mounts WHERE node_id = node.node_id ORDER BY mount_id FOR UPDATE));
+    UPDATE tapes SET retry_at_s = greatest(retry_at_s, get_time() + 4), failed_at_s = get_time() WHERE tape_id = ANY (tape_ids);
     PERFORM revoke_node_work(node);
     PERFORM start_repair(node.node_id);
   END IF;
