@@ -91,6 +91,7 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       {"autovacuum_max_workers", "12"},
       // Vacuum does not wait for the standby, so commits queue behind its WAL. This is 80 MB/s of dirtied pages.
       {"autovacuum_vacuum_cost_limit", "400"},
+      {"max_locks_per_transaction", "256"},  // A batch of uploads takes two advisory locks for each.
       {"work_mem", "16MB"},
       {"random_page_cost", "1.1"},
       {"jit", "off"},

@@ -32,80 +32,96 @@ BEGIN
   RETURN '{"has_replaced": true}';
 END $$;
 
-CREATE FUNCTION record_issued_file_id(id bigint) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  INSERT INTO issued_file_ids AS issued VALUES (id >> 36, id)
-  ON CONFLICT (incarnation) DO UPDATE SET max_file_id = id WHERE issued.max_file_id < id;
-END $$;
-
-CREATE FUNCTION lock_for_begin_upload(requests jsonb) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION lock_identities(requests jsonb) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock(key)
   FROM (SELECT uuid_hash_extended(get_request_key(request), 0) key FROM jsonb_array_elements(requests) request ORDER BY 1) keys;
 END $$;
 
-CREATE FUNCTION begin_upload(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- Returns the first outcome of a repeat, or the refusal, or null if the upload can begin.
+CREATE FUNCTION check_upload(request jsonb, is_fenced boolean) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   path text := request->>'path';
   outcome jsonb := find_outcome(request, 'put ' || path);
 BEGIN
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
-  IF lock_incarnation(request) IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  IF is_fenced THEN RETURN fail_fenced('incarnation'); END IF;
   outcome := check_destination(path, resolve_path(path), (request->'may_replace')::boolean);
-  IF outcome IS NOT NULL THEN RETURN store_outcome(request, 'put ' || path, outcome); END IF;
-  IF request->'replicas' <> '[]' THEN
-    PERFORM record_issued_file_id((request->>'file_id')::bigint);
-    INSERT INTO uploads VALUES ((request->>'file_id')::bigint, select_ids(request, '$.replicas[*].replica_id'),
-                                select_ids(request, '$.replicas[*].node_id'), false, get_uptime())
-    ON CONFLICT DO NOTHING;
-  END IF;
-  RETURN '{}';
+  RETURN CASE WHEN outcome IS NOT NULL THEN store_outcome(request, 'put ' || path, outcome) END;
 END $$;
 
-CREATE FUNCTION lock_for_commit_upload(requests jsonb) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION begin_upload_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
+DECLARE
+  is_fenced boolean := lock_incarnation(requests->0) IS NULL;  -- A batch comes from one process.
+  uptime_s float8 := get_uptime();
+  responses jsonb[];
+  admitted jsonb[];
 BEGIN
-  PERFORM lock_for_begin_upload(requests);
+  PERFORM lock_identities(requests);
+  SELECT array_agg(coalesce(outcome, '{}')), array_agg(request) FILTER (WHERE outcome IS NULL AND request->'replicas' <> '[]')
+  INTO responses, admitted
+  FROM (SELECT request, check_upload(request, is_fenced) outcome FROM jsonb_array_elements(requests) request OFFSET 0) checked;
+  INSERT INTO uploads
+  SELECT (request->>'file_id')::bigint, ARRAY(SELECT jsonb_path_query(request, '$.replicas[*].replica_id')::bigint),
+         ARRAY(SELECT jsonb_path_query(request, '$.replicas[*].node_id')::int), false, uptime_s
+  FROM unnest(admitted) request ORDER BY 1 ON CONFLICT DO NOTHING;
+  -- Last, because every batch of the process locks this row until its commit.
+  INSERT INTO issued_file_ids AS issued
+  SELECT id >> 36, max(id) FROM (SELECT (unnest(admitted)->>'file_id')::bigint id) ids GROUP BY 1
+  ON CONFLICT (incarnation) DO UPDATE SET max_file_id = excluded.max_file_id WHERE issued.max_file_id < excluded.max_file_id;
+  RETURN responses;
+END $$;
+
+-- Precondition: the namespace and the upload are locked. Decides the outcome. If that is a new file, gives it its name
+-- and returns its row, which the caller inserts.
+CREATE FUNCTION link_upload(request jsonb, OUT outcome jsonb, OUT file files) LANGUAGE plpgsql AS $$
+DECLARE
+  path text := request->>'path';
+  id bigint := request->>'file_id';
+  size bigint := request->>'size';
+  target resolution;
+BEGIN
+  outcome := find_outcome(request, 'put ' || path);
+  IF outcome IS NOT NULL THEN
+    PERFORM abort_uploads(ARRAY[id]);
+    RETURN;
+  END IF;
+  IF coalesce((SELECT is_aborted FROM uploads WHERE file_id = id FOR UPDATE), size > 0) THEN
+    outcome := fail_fenced('upload');
+    RETURN;
+  END IF;
+  target := resolve_path(path);
+  outcome := link_entry(id, path, target, (request->'may_replace')::boolean, request#>>'{identity,user}');
+  IF outcome ? 'error_code' OR size = 0 THEN PERFORM abort_uploads(ARRAY[id]); END IF;
+  IF NOT outcome ? 'error_code' THEN
+    file := ROW(id, size, (request->>'adler32')::bigint,
+                hashtextextended(coalesce(nullif(request->>'collocation_hint', ''), get_parent_path(path)), 0) | 1,
+                target.class_id, size = 0);
+    outcome := jsonb_build_object('is_stored', true, 'file_id', id, 'size', size, 'adler32', file.adler32);
+  END IF;
+  outcome := store_outcome(request, 'put ' || path, outcome);
+END $$;
+
+CREATE FUNCTION commit_upload_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
+DECLARE
+  responses jsonb[];
+  new_files files[];
+  file_ids bigint[];
+BEGIN
+  PERFORM lock_identities(requests);
   PERFORM pg_advisory_xact_lock(2, key)
   FROM (SELECT hashtext(request->>'path') key FROM jsonb_array_elements(requests) request ORDER BY 1) keys;
   PERFORM lock_namespace(false);
   PERFORM FROM uploads WHERE file_id = ANY (select_ids(requests, '$[*].file_id')) ORDER BY file_id FOR UPDATE;
-END $$;
-
-CREATE FUNCTION commit_upload(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE
-  path text := request->>'path';
-  outcome jsonb := find_outcome(request, 'put ' || path);
-  file files := ROW((request->>'file_id')::bigint, (request->>'size')::bigint, (request->>'adler32')::bigint, 0, 0,
-                    (request->>'size')::bigint = 0);
-  upload uploads;
-  target resolution;
-BEGIN
-  IF outcome IS NOT NULL THEN
-    PERFORM abort_uploads(ARRAY[file.file_id]);
-    RETURN outcome;
-  END IF;
-  PERFORM lock_namespace(false);
-  SELECT * INTO upload FROM uploads WHERE file_id = file.file_id FOR UPDATE;
-  IF upload.is_aborted OR (NOT FOUND AND file.size > 0) THEN RETURN fail_fenced('upload'); END IF;
-  target := resolve_path(path);
-  outcome := link_entry(file.file_id, path, target, (request->'may_replace')::boolean, request#>>'{identity,user}');
-  IF outcome ? 'error_code' OR file.size = 0 THEN PERFORM abort_uploads(ARRAY[file.file_id]); END IF;
-  IF outcome ? 'error_code' THEN RETURN store_outcome(request, 'put ' || path, outcome); END IF;
-
-  file.class_id := target.class_id;
-  file.dataset_id := hashtextextended(coalesce(nullif(request->>'collocation_hint', ''), get_parent_path(path)), 0) | 1;
-  INSERT INTO files VALUES (file.*);
-  IF file.size > 0 THEN
-    DELETE FROM uploads WHERE file_id = file.file_id;
-    INSERT INTO replicas (file_id, replica_id, node_id) SELECT file.file_id, * FROM unnest(upload.replica_ids, upload.node_ids);
-    PERFORM queue_archive_jobs(ARRAY[file.file_id]);
-    -- The repair of a node that expired before this upload began has not seen these replicas.
-    IF EXISTS (SELECT FROM unnest(upload.node_ids) id WHERE NOT is_node_available(id)) THEN
-      PERFORM notify_replicas(ARRAY[file.file_id]);
-    END IF;
-  END IF;
-  RETURN store_outcome(request, 'put ' || path, jsonb_build_object('is_stored', true, 'file_id', file.file_id,
-                                                                   'size', file.size, 'adler32', file.adler32));
+  SELECT array_agg(outcome), array_agg(file) FILTER (WHERE file IS NOT NULL), array_agg((file).file_id) FILTER (WHERE (file).size > 0)
+  INTO responses, new_files, file_ids FROM jsonb_array_elements(requests) request, link_upload(request);
+  INSERT INTO files SELECT * FROM unnest(new_files);
+  WITH consumed AS (DELETE FROM uploads WHERE file_id = ANY (file_ids) RETURNING *)
+  INSERT INTO replicas (file_id, replica_id, node_id) SELECT file_id, unnest(replica_ids), unnest(node_ids) FROM consumed;
+  PERFORM queue_archive_jobs(file_ids);
+  -- The repair of a node that expired before an upload began has not seen its replicas.
+  PERFORM notify_replicas(ARRAY(SELECT file_id FROM located_replicas WHERE file_id = ANY (file_ids) AND NOT is_available));
+  RETURN responses;
 END $$;
 
 CREATE FUNCTION abort_uploads(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
