@@ -1,8 +1,6 @@
 #include "bench/preload.h"
 
-#include <atomic>
-#include <future>
-
+#include "common/parallel.h"
 #include "tape/cartridge_writer.h"
 
 namespace fta::bench {
@@ -103,16 +101,17 @@ Status write_group(const Testbed& testbed, const TapeGroup& group, IdGenerator& 
     for (tape::CartridgeWriter& writer : writers) {
       ++header.copy_number;
       int64_t offset = 0;
-      import.files.back() = FTA_TRY(writer.append(header, [&](std::span<char> buffer) {
+      const auto source = [&](std::span<char> buffer) {
         generate_content(file->line_number, std::exchange(offset, offset + std::ssize(buffer)), buffer);
-      return Status();
-    }));
+        return Status();
+      };
+      import.files.back() = FTA_TRY(writer.append(header, source));
+    }
   }
+  for (tape::CartridgeWriter& writer : writers) FTA_TRY(writer.finish());
+  FTA_TRY(testbed.catalog.call(import, kImportTimeoutS));
+  return {};
 }
-for (tape::CartridgeWriter& writer : writers) FTA_TRY(writer.finish());
-FTA_TRY(testbed.catalog.call(import, kImportTimeoutS));
-return {};
-}  // namespace
 
 // Empty files live in the catalog alone.
 Status put_empty_files(const Testbed& testbed, const Trace& trace) {
@@ -124,23 +123,13 @@ Status put_empty_files(const Testbed& testbed, const Trace& trace) {
   return {};
 }
 
-}  // namespace fta::bench
+}  // namespace
 
 Status preload_tapes(const Testbed& testbed, const Trace& trace) {
   const std::vector<TapeGroup> groups = FTA_TRY(assign_tapes(testbed, trace));
   IdGenerator ids(FTA_TRY(testbed.catalog.call(catalog::BeginImport{})).incarnation);
-  std::atomic<size_t> next_index = 0;
-  const auto write_groups = [&]() -> Status {
-    Status status;
-    for (size_t index = next_index++; status && index < groups.size(); index = next_index++) {
-      status = write_group(testbed, groups[index], ids);
-    }
-    if (!status) next_index = groups.size();
-    return status;
-  };
-  std::vector<std::future<Status>> workers(kThreadCount);
-  for (std::future<Status>& worker : workers) worker = std::async(std::launch::async, write_groups);
-  for (std::future<Status>& worker : workers) FTA_TRY(worker.get());
+  FTA_TRY(run_in_parallel(groups.size(), kThreadCount,
+                          [&](size_t index) { return write_group(testbed, groups[index], ids); }));
   return put_empty_files(testbed, trace);
 }
 

@@ -1,4 +1,4 @@
-// The buffer role of an ftad process: its replicas, their upkeep, and the routes that other nodes call.
+// The buffer role of an ftad process: its replicas, their maintenance, and the routes that other nodes call.
 #pragma once
 
 #include <memory>

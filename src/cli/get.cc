@@ -3,6 +3,7 @@
 #include "cli/stage.h"
 #include "cli/transfer.h"
 #include "cli/walk.h"
+#include "common/parallel.h"
 #include "common/path.h"
 
 namespace fta::cli {

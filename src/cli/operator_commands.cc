@@ -187,7 +187,7 @@ void add_node_commands(CLI::App& node, CommandSet& commands) {
                        [](const Session& session) { return session.print_rows(list_nodes(session.client)); });
   add_change(commands, node, "drain", "Empty buffer nodes", SetNodesDraining{.is_draining = true}, "node", "draining");
   add_change(commands, node, "undrain", "Use buffer nodes again", SetNodesDraining{}, "node", "in service");
-  add_change(commands, node, "remove", "Give up dead nodes", catalog::RemoveNodes{}, "node", "removed");
+  add_change(commands, node, "remove", "Remove dead nodes permanently", catalog::RemoveNodes{}, "node", "removed");
 }
 
 void add_class_commands(CLI::App& group, CommandSet& commands) {

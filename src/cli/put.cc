@@ -5,6 +5,7 @@
 #include "cli/path_list.h"
 #include "cli/transfer.h"
 #include "cli/walk.h"
+#include "common/parallel.h"
 #include "common/path.h"
 
 namespace fta::cli {

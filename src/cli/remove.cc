@@ -5,6 +5,7 @@
 
 #include "cli/names.h"
 #include "cli/walk.h"
+#include "common/parallel.h"
 
 namespace fta::cli {
 namespace {

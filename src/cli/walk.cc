@@ -1,11 +1,10 @@
 #include "cli/walk.h"
 
 #include <algorithm>
-#include <atomic>
 #include <mutex>
-#include <thread>
 
 #include "cli/path_list.h"
+#include "common/parallel.h"
 #include "common/path.h"
 
 namespace fta::cli {
@@ -32,25 +31,6 @@ RemoteFile make_remote_file(std::string path, const catalog::Entry& entry) {
 }
 
 }  // namespace
-
-Status run_in_parallel(size_t count, int thread_count, const std::function<Status(size_t)>& run) {
-  std::atomic<size_t> next_index = 0;
-  std::once_flag failure_flag;
-  Status outcome;
-  const auto work = [&] {
-    for (size_t index = next_index++; index < count; index = next_index++) {
-      const Status status = run(index);
-      if (status) continue;
-      next_index = count;
-      std::call_once(failure_flag, [&] { outcome = status; });
-    }
-  };
-  std::vector<std::jthread> threads;
-  while (threads.size() + 1 < std::min<size_t>(count, thread_count)) threads.emplace_back(work);
-  work();
-  threads.clear();
-  return outcome;
-}
 
 Result<RemoteTree> list_tree(client::Client& client, const std::string& root, const catalog::Entry& root_entry) {
   if (!root_entry.is_directory) return RemoteTree{.files = {make_remote_file(root, root_entry)}};

@@ -1,4 +1,4 @@
-// Parallel loops, and walks of the archive's directory tree.
+// Walks of the archive's directory tree.
 #pragma once
 
 #include <map>
@@ -8,10 +8,6 @@
 namespace fta::cli {
 
 inline constexpr int kMetadataThreadCount = 16;
-
-// Calls `run` for each index below `count`, in ascending order of start. Starts no call after one has failed, and
-// returns the first error.
-Status run_in_parallel(size_t count, int thread_count, const std::function<Status(size_t index)>& run);
 
 struct RemoteFile {
   std::string path;

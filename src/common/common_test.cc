@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/json.h"
+#include "common/parallel.h"
 #include "common/path.h"
 
 namespace fta {
@@ -49,6 +50,27 @@ TEST(Path, RejectsMalformedPathsWithTheCause) {
 TEST(Path, ContainmentUsesWholeComponents) {
   EXPECT_TRUE(is_within_directory("/a/b", "/a"));
   EXPECT_FALSE(is_within_directory("/ab", "/a"));
+}
+
+TEST(RunInParallel, VisitsEachIndexOnce) {
+  std::vector<int> visit_counts(1000);
+  EXPECT_TRUE(run_in_parallel(visit_counts.size(), 4, [&](size_t index) {
+    ++visit_counts[index];
+    return Status();
+  }));
+  EXPECT_THAT(visit_counts, testing::Each(1));
+}
+
+TEST(RunInParallel, StopsAtTheFirstError) {
+  int call_count = 0;
+  const Status status = run_in_parallel(10, 1, [&](size_t index) -> Status {
+    ++call_count;
+    if (index < 2) return {};
+    return make_error(ErrorCode::internal, "index {}", index);
+  });
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().message, "index 2");
+  EXPECT_EQ(call_count, 3);
 }
 
 }  // namespace

@@ -1,8 +1,6 @@
 #include "gateway/path_lists.h"
 
-#include <atomic>
-#include <future>
-
+#include "common/parallel.h"
 #include "gateway/paths.h"
 
 namespace fta::gateway {
@@ -43,24 +41,10 @@ Result<std::vector<std::string>> authorize_paths(const Call& call, const std::ve
 }
 
 Status process_in_parts(size_t item_count, const std::function<Status(size_t begin, size_t end)>& process) {
-  constexpr size_t kMaxThreadCount = 3;
-  std::atomic<size_t> next_index = 0;
-  const auto process_parts = [&]() -> Status {
-    for (size_t begin = 0; (begin = next_index.fetch_add(kPartPathCount)) < item_count;) {
-      if (Status status = process(begin, std::min(begin + kPartPathCount, item_count)); !status) {
-        next_index = item_count;
-        return status;
-      }
-    }
-    return {};
-  };
-  std::vector<std::future<Status>> workers;  // Their destructors wait.
-  for (size_t count = 1; count < kMaxThreadCount && count * kPartPathCount < item_count; ++count) {
-    workers.push_back(std::async(std::launch::async, process_parts));
-  }
-  FTA_TRY(process_parts());
-  for (auto& worker : workers) FTA_TRY(worker.get());
-  return {};
+  constexpr int kMaxThreadCount = 3;
+  return run_in_parallel((item_count + kPartPathCount - 1) / kPartPathCount, kMaxThreadCount, [&](size_t index) {
+    return process(index * kPartPathCount, std::min((index + 1) * kPartPathCount, item_count));
+  });
 }
 
 Result<std::vector<catalog::PathLocality>> get_localities(const Call& call, const std::vector<std::string>& paths) {

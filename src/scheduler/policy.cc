@@ -98,7 +98,7 @@ catalog::ApplyDecisions Policy::decide(const ClusterState& state) {
   } else {
     add_baseline_demands(state, *decisions.blocked_users, demands);
   }
-  add_upkeep_demands(state, plan_, demands);
+  add_maintenance_demands(state, plan_, demands);
 
   const Assignment assignment = assign_drives(state, demands);
   decisions.mounts = assignment.mounts;

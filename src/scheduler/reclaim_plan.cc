@@ -251,7 +251,7 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
   return plan;
 }
 
-void add_upkeep_demands(const ClusterState& state, const ReclaimPlan& plan, std::vector<Demand>& demands) {
+void add_maintenance_demands(const ClusterState& state, const ReclaimPlan& plan, std::vector<Demand>& demands) {
   const auto add_demand = [&](MountKind kind, const TapeState& tape, double priority, double remaining_s) {
     const bool is_running = tape.has_mount() && tape.drive->mount->kind == kind;
     if (!state.is_mountable(tape) || (tape.has_mount() && !is_running)) return;

@@ -39,6 +39,6 @@ struct ReclaimPlan {
 ReclaimPlan plan_reclaim(const ClusterState& state);
 
 // Appends the erase and verify mounts of `plan` that are still needed.
-void add_upkeep_demands(const ClusterState& state, const ReclaimPlan& plan, std::vector<Demand>& demands);
+void add_maintenance_demands(const ClusterState& state, const ReclaimPlan& plan, std::vector<Demand>& demands);
 
 }  // namespace fta::scheduler

@@ -22,7 +22,7 @@ void ModelDrive::start_mount(const catalog::MountDecision& decision, MountId mou
             .max_bypass_s = limits_.max_bypass_s,
             .max_bytes = limits_.claim_max_bytes,
             .tape_free_bytes = tape.info.capacity_bytes - tape.info.end_position};
-  is_upkeep_done_ = false;
+  is_maintenance_done_ = false;
   worked_at_s_ = catalog_.now_s;
   ++catalog_.report.counts[fmt::format("{}_orders", get_name(decision.kind))];
 }
@@ -74,7 +74,7 @@ std::optional<double> ModelDrive::begin_action() {
   if (kind == MountKind::unload) return std::nullopt;
   if (!info.loaded_tape_id) return begin(DriveActivity::mount, model_.timings.mount_s);
   if (kind == MountKind::read) return begin_read(tape);
-  return kind == MountKind::write ? begin_write(tape) : begin_upkeep(tape);
+  return kind == MountKind::write ? begin_write(tape) : begin_maintenance(tape);
 }
 
 std::optional<double> ModelDrive::begin_read(ModelTape& tape) {
@@ -113,13 +113,13 @@ std::optional<double> ModelDrive::begin_write(ModelTape& tape) {
   return begin_transfer(file_index, DriveActivity::write);
 }
 
-std::optional<double> ModelDrive::begin_upkeep(ModelTape& tape) {
-  if (is_upkeep_done_) {
+std::optional<double> ModelDrive::begin_maintenance(ModelTape& tape) {
+  if (is_maintenance_done_) {
     if (info.mount->kind == MountKind::verify) tape.info.verified_at_s = catalog_.now_s;
     return std::nullopt;
   }
   if (info.head_position != 0) return begin_locate(tape, 0, DriveActivity::rewind);
-  is_upkeep_done_ = true;
+  is_maintenance_done_ = true;
   if (info.mount->kind == MountKind::erase) return begin(DriveActivity::flush, model_.timings.flush_s);
   info.head_position = tape.info.end_position;
   return begin(DriveActivity::read, model_.get_transfer_s(tape.info.live_bytes));

@@ -24,7 +24,7 @@ class ModelDrive {
   std::optional<double> begin_action();
   std::optional<double> begin_read(ModelTape& tape);
   std::optional<double> begin_write(ModelTape& tape);
-  std::optional<double> begin_upkeep(ModelTape& tape);
+  std::optional<double> begin_maintenance(ModelTape& tape);
   double begin_locate(const ModelTape& tape, int64_t position, catalog::DriveActivity activity);
   double begin_transfer(size_t file_index, catalog::DriveActivity activity);
   double begin(catalog::DriveActivity activity, double duration_s);
@@ -34,7 +34,7 @@ class ModelDrive {
   const tape::SessionLimits limits_;
   ModelCatalog& catalog_;
   size_t read_file_index_ = 0;
-  bool is_upkeep_done_ = false;
+  bool is_maintenance_done_ = false;
   Claim claim_;
   std::deque<size_t> claimed_files_;
   std::deque<size_t> unflushed_files_;
