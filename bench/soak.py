@@ -1,0 +1,213 @@
+#!/usr/bin/python3
+"""Check that resource use levels off under continuous write, recall, delete and repack on a nearly full library.
+
+Fills the tapes of a new cluster, then replaces and recalls random files. Each metric's peak in the last quarter of the
+run may exceed its peak in the third quarter by 10% plus a constant; linear growth from zero exceeds it by 33%. The
+record lifetimes are shortened to a minute, but the catalog keeps the outcomes of its own retries for 600 s, so a run of
+under 1200 s fails. Ends with a deep audit. Needs 5 GB of free disk space.
+"""
+
+import argparse
+import collections
+import concurrent.futures
+import contextlib
+import itertools
+import json
+import random
+import signal
+import sys
+import tempfile
+import threading
+import time
+import uuid
+from pathlib import Path
+from typing import Any
+
+import psutil
+import psycopg2
+import requests
+
+from large_file import Cluster
+
+SETTINGS = {
+    "tapes": 80, "tape_capacity_bytes": "25MB", "buffer_capacity_bytes": "150MB", "reclaim_deadline_s": 300,
+    "mount_s": 0.1, "unmount_s": 0.1, "full_locate_s": 0.2, "flush_s": 0.02, "catalog_max_wal_bytes": "256MiB",
+    "idempotency_key_lifetime_s": 60, "stage_request_lifetime_s": 60, "delete_log_lifetime_s": 60,
+    "tape_verify_interval_s": 120, "library_scan_interval_s": 30, "scrub_pause_s": 30,
+}
+FILE_COUNT = 8000  # 80% of a pool's capacity.
+MAX_FILE_BYTES = 200_000
+CLIENT_COUNT = 8
+BATCH_FILE_COUNT = 8
+CYCLE_INTERVAL_S = 3
+OPERATION_TIMEOUT_S = 120
+SAMPLE_INTERVAL_S = 5
+GROWTH_FACTOR = 1.1
+# By the prefix of a metric's name. The other metrics are counters.
+GROWTH_ALLOWANCES = {"memory_bytes": 2 << 20, "descriptors": 16, "table_bytes": 256 << 10, "dead_bytes": 25_000_000}
+
+Sample = dict[str, float]
+
+
+def generate_content(path: str) -> bytes:
+    generator = random.Random(path)
+    return generator.randbytes(generator.randint(1, MAX_FILE_BYTES))
+
+
+class Client:
+    """Keeps a constant number of live files. A path is never reused."""
+
+    def __init__(self, description: Any, index: int, seed: int) -> None:
+        self._endpoints = description["endpoints"]
+        self._session = requests.Session()
+        self._session.trust_env = False
+        self._session.headers["Authorization"] = f"Bearer {description['admin_token']}"
+        self._random = random.Random(f"{seed} {index}")
+        self._new_paths = (f"/soak-{seed}/{index}/{number % 10}/{number}" for number in itertools.count())
+        self._live_paths: list[str] = []
+        self.counts = collections.Counter(written=0, deleted=0, recalled=0, retried=0)
+
+    def _send(self, method: str, path: str, **options: Any) -> Any:
+        deadline_s = time.monotonic() + OPERATION_TIMEOUT_S
+        headers = {"Idempotency-Key": uuid.uuid4().hex}
+        while True:
+            response = self._session.request(method, self._random.choice(self._endpoints) + path, headers=headers,
+                                             timeout=OPERATION_TIMEOUT_S, **options)
+            if response.ok:
+                return response
+            if not response.json()["retryable"] or time.monotonic() > deadline_s:
+                raise RuntimeError(f"{method} {path}: {response.status_code} {response.text}")
+            self.counts["retried"] += 1
+            time.sleep(0.5)
+
+    def write_files(self, file_count: int) -> None:
+        for path in itertools.islice(self._new_paths, file_count):
+            self._send("PUT", path, data=generate_content(path))
+            self._live_paths.append(path)
+            self.counts["written"] += 1
+
+    def _delete_files(self) -> None:
+        """Prefers recent files, so that tapes die at uneven rates."""
+        paths = [self._live_paths.pop(-1 - int(len(self._live_paths) * self._random.random() ** 2))
+                 for _ in range(BATCH_FILE_COUNT)]
+        self._send("POST", "/api/v1/delete", json={"paths": paths})
+        self.counts["deleted"] += len(paths)
+
+    def _recall_files(self) -> None:
+        paths = self._random.sample(self._live_paths, BATCH_FILE_COUNT)
+        request_id = self._send("POST", "/api/v1/stage",
+                                json={"files": [{"path": path} for path in paths]}).json()["requestId"]
+        deadline_s = time.monotonic() + OPERATION_TIMEOUT_S
+        while pending := [file for file in self._send("GET", f"/api/v1/stage/{request_id}").json()["files"]
+                          if file["state"] != "COMPLETED"]:
+            if any("error" in file for file in pending) or time.monotonic() > deadline_s:
+                raise RuntimeError(f"stage request {request_id} failed or timed out: {pending}")
+            time.sleep(0.2)
+        for path in paths:
+            if self._send("GET", path).content != generate_content(path):
+                raise RuntimeError(f"GET {path} returned wrong bytes")
+        self._send("POST", f"/api/v1/release/{request_id}", json={"paths": paths})
+        self.counts["recalled"] += len(paths)
+
+    def run(self, stop_event: threading.Event) -> None:
+        due_s = time.monotonic()
+        while not stop_event.wait(due_s - time.monotonic()):
+            due_s = time.monotonic() + CYCLE_INTERVAL_S
+            self._delete_files()
+            self.write_files(BATCH_FILE_COUNT)
+            self._recall_files()
+
+
+def sample_processes(description: Any) -> Sample:
+    """Sums private resident memory and file descriptors by node and program."""
+    sample: Sample = collections.defaultdict(float)
+    for node in description["nodes"]:
+        root = psutil.Process(node["pid"])
+        for process in [root, *root.children(recursive=True)]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                memory, label = process.memory_info(), f"{node['name']}.{process.name()}"
+                sample[f"memory_bytes:{label}"] += memory.rss - memory.shared
+                sample[f"descriptors:{label}"] += process.num_fds()
+    return sample
+
+
+def sample_tables(cluster: Cluster) -> Sample:
+    config = json.loads((cluster.directory / "ftad.json").read_text())["cluster"]
+    members = [node for node in config["nodes"] if node["role"] == "catalog"]
+    with contextlib.closing(psycopg2.connect(
+            host=",".join(node["host"] for node in members), port=",".join(str(node["port"]) for node in members),
+            user="fta", dbname="fta", password=config["catalog_password"], target_session_attrs="primary",
+            connect_timeout=10)) as connection:
+        cursor = connection.cursor()
+        cursor.execute("SELECT 'table_bytes:' || relname, pg_total_relation_size(relid) FROM pg_stat_user_tables")
+        return {name: size for name, size in cursor}
+
+
+def take_sample(cluster: Cluster, description: Any, clients: list[Client]) -> Sample:
+    tape = json.loads(cluster.run_fta("status", "--json"))["tape"]
+    return {**sample_processes(description), **sample_tables(cluster), "dead_bytes": tape["dead_bytes"],
+            "live_fraction": tape["live_bytes"] / tape["capacity_bytes"], "tape_written_bytes": tape["written_bytes"],
+            **{name: sum(client.counts[name] for client in clients) for name in clients[0].counts}}
+
+
+def run_load(cluster: Cluster, arguments: argparse.Namespace) -> list[Sample]:
+    description = cluster.read_description()
+    clients = [Client(description, index, arguments.seed) for index in range(CLIENT_COUNT)]
+    samples: list[Sample] = []
+    stop_event = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as pool:
+        list(pool.map(Client.write_files, clients, itertools.repeat(FILE_COUNT // CLIENT_COUNT)))
+        futures = [pool.submit(client.run, stop_event) for client in clients]
+        end_s = time.monotonic() + arguments.duration_s
+        try:
+            while time.monotonic() < end_s and not any(future.done() for future in futures):
+                samples.append(take_sample(cluster, description, clients))
+                print(json.dumps(samples[-1]), file=arguments.samples, flush=True)
+                time.sleep(SAMPLE_INTERVAL_S)
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
+    return samples
+
+
+def check_samples(samples: list[Sample]) -> list[str]:
+    """Prints each metric's peak in each quarter of the run, and returns the failures."""
+    quarters = [samples[len(samples) * index // 4:len(samples) * (index + 1) // 4] for index in range(4)]
+    failures = []
+    for name in sorted(samples[-1]):
+        peaks = [max(sample.get(name, 0) for sample in quarter) for quarter in quarters]
+        print(f"{name:42}", *(f"{peak:14,.2f}" for peak in peaks))
+        allowance = GROWTH_ALLOWANCES.get(name.split(":")[0])
+        if allowance is not None and peaks[3] > GROWTH_FACTOR * peaks[2] + allowance:
+            failures.append(f"{name} grew from {peaks[2]:,.0f} to {peaks[3]:,.0f}")
+        if name == "recalled" and peaks[3] - peaks[2] < (peaks[1] - peaks[0]) / 2:
+            failures.append("the last quarter completed under half as many cycles as the second")
+    return failures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--duration-s", type=float, default=1800)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--samples", type=argparse.FileType("w"), default="/dev/null", help="gets JSON Lines")
+    parser.add_argument("--bin-directory", type=Path, default=Path(__file__).resolve().parents[1] / "build/release/bin")
+    parser.add_argument("--temporary-directory", type=Path, default=Path(tempfile.gettempdir()))
+    arguments = parser.parse_args()
+    if arguments.duration_s < 60:
+        parser.error("--duration-s must be at least 60")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("interrupted"))
+    with tempfile.TemporaryDirectory(prefix="fta-soak-", dir=arguments.temporary_directory) as directory:
+        cluster = Cluster(arguments.bin_directory, Path(directory))
+        cluster.run_fta("cluster", "up", *(f"--set={key}={value}" for key, value in SETTINGS.items()))
+        try:
+            failures = check_samples(run_load(cluster, arguments))
+            print(cluster.run_fta("audit", "--deep"), end="")
+        finally:
+            cluster.run_fta("cluster", "down")
+    if failures:
+        sys.exit("\n".join(failures))
+
+
+if __name__ == "__main__":
+    main()
