@@ -152,12 +152,12 @@ def measure_buffer_node(trial: Trial) -> Figures:
         return trial.query("""
             SELECT count(*) FROM (SELECT FROM entries JOIN replicas ON file_id = entry_id JOIN nodes USING (node_id)
                                   GROUP BY file_id HAVING count(*) FILTER (WHERE nodes.name <> %s) < 2) files""",
-                           victim["name"])
-    victim, *survivors = [node for node in trial.description["nodes"] if node["role"] == "buffer"]
+                           failed_node["name"])
+    failed_node, *survivors = [node for node in trial.description["nodes"] if node["role"] == "buffer"]
     trial.run_fta("drive", "down", "--all")
     backlog = trial.run_stream(trial.description["endpoints"], *BACKLOG_ARGUMENTS, "--path=/backlog")
     with trial.apply_load(13, [node["url"] for node in survivors]) as load:
-        failed_at_s = trial.fail_node(victim["name"])
+        failed_at_s = trial.fail_node(failed_node["name"])
         file_count = count_single_replica_files()
         wait_until(lambda: count_single_replica_files() == 0)
         second_replica_s = time.monotonic() - failed_at_s

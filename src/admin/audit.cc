@@ -4,13 +4,20 @@
 
 #include "catalog/admin_operations.h"
 #include "common/clock.h"
-#include "maintenance/audit.h"
 
 namespace fta::admin {
 namespace {
 
 constexpr double kAuditTimeoutS = 7 * 86'400;  // A deep audit reads whole disks. A dead node is detected by its lease.
 constexpr double kLeaseCheckIntervalS = 0.5;
+
+// Checks that names, files, replicas, segments, tape totals and queues agree, in one snapshot. Reports at most 1,000
+// violations.
+Result<node::AuditReport> audit_catalog(catalog::Catalog& catalog) {
+  constexpr double kTimeoutS = 3600;  // It scans every table.
+  return from_json<node::AuditReport>(
+      FTA_TRY(catalog.call_function("check_invariants", catalog::Lane::bulk, "{}", kTimeoutS)));
+}
 
 // The nodes that can audit each part, by the part's name.
 using AuditPlan = std::map<std::string, std::vector<catalog::NodeInfo>>;
@@ -58,8 +65,7 @@ Result<client::AuditOutcome> audit_cluster(const node::NodeContext& context, con
                                            const std::stop_token& stop) {
   std::vector<std::pair<std::string, std::future<Result<node::AuditReport>>>> parts;
   const AuditPlan plan = FTA_TRY(plan_audit(context));
-  parts.emplace_back("catalog",
-                     std::async(std::launch::async, [&] { return maintenance::audit_catalog(context.catalog()); }));
+  parts.emplace_back("catalog", std::async(std::launch::async, [&] { return audit_catalog(context.catalog()); }));
   for (const auto& part : plan) {
     parts.emplace_back(part.first, std::async(std::launch::async, [&] {
                          Result<node::AuditReport> report =
