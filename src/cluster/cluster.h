@@ -37,9 +37,10 @@ struct NodeStatus {
 struct ClusterStatus {
   std::vector<std::string> endpoints;
   std::string admin_token;
+  std::string tls_ca_file;
   std::vector<std::string> library_directories;
   std::vector<NodeStatus> nodes;
-  FTA_FIELDS(ClusterStatus, endpoints, admin_token, library_directories, nodes)
+  FTA_FIELDS(ClusterStatus, endpoints, admin_token, tls_ca_file, library_directories, nodes)
 };
 
 // Starts the nodes that are down, and returns when a write would succeed. A failure stops what this call started.

@@ -44,7 +44,8 @@ Result<Host> Host::open(const std::filesystem::path& directory) {
 Result<Host> Host::create(const std::filesystem::path& directory, const ClusterConfig& config,
                           const std::vector<std::string>& node_names) {
   const auto previous = read_cluster_status(directory);
-  ClusterStatus status{.admin_token = FTA_TRY(get_admin_token(config, previous))};
+  ClusterStatus status{.admin_token = FTA_TRY(get_admin_token(config, previous)),
+                       .tls_ca_file = config.settings.tls_ca_file};
   std::vector<std::string> local_library_names;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == Role::buffer) status.endpoints.push_back(get_node_url(config, node));
