@@ -8,6 +8,7 @@ namespace fta::buffer {
 namespace {
 
 constexpr size_t kMaxSuspectCount = 100'000;  // The scrubber finds the others again.
+constexpr int64_t kUncachedReadCount = 2;
 constexpr double kNoticeWaitS = 0.25;
 
 SpaceLedger make_ledger(const Settings& settings) {
@@ -108,7 +109,7 @@ class LocalReplicas::Reader final : public ReplicaReader {
 
   Status open() {
     file_ = FTA_TRY(local_.open_file(request_.replica_id, request_.file).or_else([&](const Error&) { suspect(); }));
-    return file_->set_range(request_.offset, request_.length);
+    return file_->set_range(request_.offset, request_.length, local_.count_read(request_));
   }
 
   Result<std::string_view> read() override {
@@ -166,6 +167,16 @@ Result<ReplicaFileReader> LocalReplicas::open_file(ReplicaId replica_id, const F
                       file.file_id);
   }
   return reader;
+}
+
+// One read per tape copy, or a user's read of a recalled file, is the usual life of a replica. Caching those costs CPU
+// time and evicts the files that are read again. Reads of parts, as by a client with several streams, add up.
+bool LocalReplicas::count_read(const ReadRequest& request) {
+  const std::lock_guard lock(mutex_);
+  auto& [replica_id, read_bytes] = recent_reads_[static_cast<size_t>(request.replica_id.value) % recent_reads_.size()];
+  if (std::exchange(replica_id, request.replica_id) != request.replica_id) read_bytes = 0;
+  read_bytes += request.length;
+  return read_bytes > kUncachedReadCount * request.file.size;
 }
 
 void LocalReplicas::add_suspect(const catalog::ReplicaRecord& replica) {

@@ -63,12 +63,15 @@ class LocalReplicas {
   template <class Reserve>
   Status reserve_with_current_states(Reserve reserve);
   Status record_disk_status(Status status);
+  // Returns true if the replica is read often enough to belong in the page cache.
+  bool count_read(const ReadRequest& request);
 
   const double catalog_wait_s_;
   const Publisher publisher_;
   mutable std::mutex mutex_;
   Status disk_status_;
   std::map<ReplicaId, catalog::ReplicaRecord> suspects_;
+  std::array<std::pair<ReplicaId, int64_t>, 1021> recent_reads_{};  // Bytes requested, by a hash of the id.
 };
 
 inline FileRecord get_file_record(const catalog::ReplicaRecord& replica) {

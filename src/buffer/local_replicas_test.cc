@@ -97,6 +97,24 @@ TEST_F(LocalReplicasTest, ReadsBackAnyRange) {
   }
 }
 
+TEST_F(LocalReplicasTest, VerifiesLongRangesWithAndWithoutThePageCache) {
+  const std::string content = make_content(kCapacity - 1);
+  ASSERT_TRUE(store_replica(1, content));
+  for (const bool is_corrupt : {false, true}) {
+    if (is_corrupt) flip_bit(1, 20 * kBlockBytes + 1);
+    for (const bool is_reused : {false, true}) {
+      for (const int64_t offset : {int64_t{0}, kBlockPayloadBytes, kBlockPayloadBytes + 9}) {
+        ReplicaFileReader reader = local.open_file(ReplicaId{1}, make_record(content)).value();
+        const int64_t length = std::ssize(content) - 2 * offset;
+        ASSERT_TRUE(reader.set_range(offset, length, is_reused));
+        const Result<std::string> result = read_content(reader);
+        EXPECT_TRUE(is_corrupt ? !result && result.error().code == ErrorCode::corrupt
+                               : result == content.substr(offset, length));
+      }
+    }
+  }
+}
+
 TEST_F(LocalReplicasTest, DetectsAFlippedBitAtEveryOffset) {
   const std::string content = make_content(16);
   ASSERT_TRUE(store_replica(1, content));

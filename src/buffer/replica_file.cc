@@ -5,7 +5,6 @@
 
 #include <array>
 #include <boost/endian/arithmetic.hpp>
-#include <cstring>
 
 namespace fta::buffer {
 namespace {
@@ -14,7 +13,7 @@ using boost::endian::little_int64_t;
 using boost::endian::little_uint32_t;
 
 constexpr int64_t kChecksumBytes = kBlockBytes - kBlockPayloadBytes;
-constexpr int64_t kWritebackBytes = 32 * kBlockBytes;
+constexpr int64_t kMinDirectReadBytes = 2 * kDirectBufferBytes;
 
 struct Footer {
   std::array<char, 8> magic = {'F', 'T', 'A', 'R', 'E', 'P', 'L', '\n'};
@@ -41,10 +40,10 @@ Footer make_footer(std::string_view cluster_id, ReplicaId replica_id, const File
   return footer;
 }
 
-// Covers the block's address too, so that a misdirected write is detected.
-little_uint32_t compute_block_checksum(ReplicaId replica_id, int64_t block_index, std::string_view payload) {
+// A block's checksum covers its address too, so that a misdirected write is detected.
+uint32_t compute_address_checksum(ReplicaId replica_id, int64_t block_index) {
   const std::array<little_int64_t, 2> address = {replica_id.value, block_index};
-  return compute_crc32c(payload, compute_crc32c(view_bytes(address)));
+  return compute_crc32c(view_bytes(address));
 }
 
 int64_t divide_rounding_up(int64_t dividend, int64_t divisor) { return (dividend + divisor - 1) / divisor; }
@@ -73,15 +72,21 @@ ReplicaFileWriter::~ReplicaFileWriter() {
 }
 
 Status ReplicaFileWriter::write(std::string_view data) {
-  if (block_.empty()) block_.reserve(std::min<size_t>(data.size(), kBlockBytes) + kChecksumBytes + kFooterBytes);
   while (!data.empty()) {
-    if (block_.size() == kBlockPayloadBytes) {
-      seal_block();
-      FTA_TRY(write_block(path_.native() + std::string(kPartialSuffix)));
-      if (stored_length_ % kWritebackBytes == 0) FTA_TRY(start_writeback());
+    const int64_t block_offset = size_ % kBlockPayloadBytes;
+    if (block_offset == 0) {
+      if (size_ == kBlockPayloadBytes) FTA_TRY(open_file(path_.native() + std::string(kPartialSuffix)));
+      if (size_ > 0) FTA_TRY(seal_block());
+      block_checksum_ = compute_address_checksum(key_.replica_id, size_ / kBlockPayloadBytes);
     }
-    const std::string_view part = data.substr(0, kBlockPayloadBytes - block_.size());
-    block_.append(part);
+    const std::string_view part = data.substr(0, kBlockPayloadBytes - block_offset);
+    adler32_ = compute_adler32(part, adler32_);
+    block_checksum_ = compute_crc32c(part, block_checksum_);
+    if (writer_) {
+      FTA_TRY(writer_->append(part));
+    } else {
+      first_block_.append(part);
+    }
     size_ += std::ssize(part);
     data.remove_prefix(part.size());
   }
@@ -90,48 +95,26 @@ Status ReplicaFileWriter::write(std::string_view data) {
 
 Status ReplicaFileWriter::finish() {
   FTA_CHECK(size_ > 0);
-  seal_block();
-  block_.append(view_bytes(make_footer(cluster_id_, key_.replica_id, get_record())));
-  FTA_TRY(write_block(path_));
+  if (!writer_) FTA_TRY(open_file(path_));
+  FTA_TRY(seal_block());
+  FTA_TRY(writer_->append(view_bytes(make_footer(cluster_id_, key_.replica_id, get_record()))));
+  FTA_TRY(writer_->finish());
   // Renaming first lets one journal commit cover the name and the content. A crash in between leaves a torn file
   // that the catalog does not record.
   if (unfinished_path_ != path_) FTA_TRY(rename_file(unfinished_path_, path_));
   unfinished_path_ = path_;
-  FTA_TRY(file_.sync());
+  FTA_TRY(writer_->file().sync());
   unfinished_path_.clear();
   return {};
 }
 
-void ReplicaFileWriter::seal_block() {
-  adler32_ = compute_adler32(block_, adler32_);
-  block_.append(view_bytes(compute_block_checksum(key_.replica_id, stored_length_ / kBlockBytes, block_)));
+Status ReplicaFileWriter::open_file(const std::filesystem::path& path) {
+  writer_.emplace(FTA_TRY(File::open(path, O_WRONLY | O_CREAT | O_EXCL)));
+  unfinished_path_ = path;
+  return writer_->append(std::string(std::move(first_block_)));
 }
 
-Status ReplicaFileWriter::write_block(const std::filesystem::path& path_if_new) {
-  if (unfinished_path_.empty()) {
-    file_ = FTA_TRY(File::open(path_if_new, O_WRONLY | O_CREAT | O_EXCL));
-    unfinished_path_ = path_if_new;
-  }
-  FTA_TRY(file_.write_at(stored_length_, block_));
-  stored_length_ += std::ssize(block_);
-  block_.clear();
-  return {};
-}
-
-// Overlaps the disk with the network, and bounds the dirty data that the final sync waits for. Dropping the written
-// pages lets the kernel reuse them at once: see journal/replica-store.md.
-Status ReplicaFileWriter::start_writeback() {
-  const auto sync_range = [&](int64_t offset, unsigned flags) -> Status {
-    if (::sync_file_range(file_.descriptor(), offset, kWritebackBytes, flags) == 0) return {};
-    return make_system_error("write back", file_.path());
-  };
-  FTA_TRY(sync_range(stored_length_ - kWritebackBytes, SYNC_FILE_RANGE_WRITE));
-  const int64_t awaited_offset = stored_length_ - 4 * kWritebackBytes;
-  if (awaited_offset < 0) return {};
-  FTA_TRY(sync_range(awaited_offset, SYNC_FILE_RANGE_WAIT_BEFORE));
-  ::posix_fadvise(file_.descriptor(), awaited_offset, kWritebackBytes, POSIX_FADV_DONTNEED);
-  return {};
-}
+Status ReplicaFileWriter::seal_block() { return writer_->append(view_bytes(little_uint32_t(block_checksum_))); }
 
 Result<ReplicaFileReader> ReplicaFileReader::open(const std::filesystem::path& path, std::string_view cluster_id,
                                                   ReplicaKey key) {
@@ -154,25 +137,38 @@ Result<ReplicaFileReader> ReplicaFileReader::open(const std::filesystem::path& p
   return reader;
 }
 
-Status ReplicaFileReader::set_range(int64_t offset, int64_t length) {
+Status ReplicaFileReader::set_range(int64_t offset, int64_t length, bool is_reused) {
   if (offset < 0 || length < 0 || length > record_.size - offset) {
     return make_error(ErrorCode::invalid_argument, "offset {} and length {} are outside file {} of {} bytes", offset,
                       length, record_.file_id, record_.size);
   }
   offset_ = offset;
   end_offset_ = offset + length;
+  direct_reader_.reset();
+  if (length >= kMinDirectReadBytes && !is_reused) {
+    direct_reader_ = DirectReader::open(file_.path(), offset_ / kBlockPayloadBytes * kBlockBytes,
+                                        (end_offset_ - 1) / kBlockPayloadBytes * kBlockBytes);
+  }
   return {};
+}
+
+// The last block of a replica has an unaligned length, so that of any range is read through the page cache.
+Result<std::string_view> ReplicaFileReader::read_block(int64_t block_index, size_t stored_bytes) {
+  if (block_index == (end_offset_ - 1) / kBlockPayloadBytes) direct_reader_.reset();
+  if (direct_reader_ != nullptr) return direct_reader_->read(stored_bytes);
+  return std::string_view(block_.get(),
+                          FTA_TRY(file_.read_at(block_index * kBlockBytes, {block_.get(), stored_bytes})));
 }
 
 Result<std::string_view> ReplicaFileReader::read() {
   if (offset_ == end_offset_) return std::string_view();
   const int64_t block_index = offset_ / kBlockPayloadBytes;
   const int64_t block_offset = block_index * kBlockPayloadBytes;
-  const std::string_view payload(block_.get(), std::min(kBlockPayloadBytes, record_.size - block_offset));
-  const std::span block(block_.get(), payload.size() + kChecksumBytes);
-  if (FTA_TRY(file_.read_at(block_index * kBlockBytes, block)) != block.size() ||
-      std::memcmp(compute_block_checksum(replica_id_, block_index, payload).data(), &block[payload.size()],
-                  kChecksumBytes) != 0) {
+  const size_t payload_bytes = std::min(kBlockPayloadBytes, record_.size - block_offset);
+  const std::string_view block = FTA_TRY(read_block(block_index, payload_bytes + kChecksumBytes));
+  const std::string_view payload = block.substr(0, payload_bytes);
+  const little_uint32_t checksum = compute_crc32c(payload, compute_address_checksum(replica_id_, block_index));
+  if (block.substr(payload.size()) != view_bytes(checksum)) {
     return make_error(ErrorCode::corrupt, "block {} of replica {} of file {} fails its CRC32C", block_index,
                       replica_id_, record_.file_id);
   }

@@ -9,7 +9,7 @@
 #include "buffer/replica_client.h"
 #include "catalog/replica_operations.h"
 #include "common/checksum.h"
-#include "common/file.h"
+#include "common/direct_io.h"
 
 namespace fta::buffer {
 
@@ -40,18 +40,17 @@ class ReplicaFileWriter {
   FileRecord get_record() const { return {key_.file_id, size_, adler32_}; }
 
  private:
-  void seal_block();
-  Status write_block(const std::filesystem::path& path_if_new);
-  Status start_writeback();
+  Status open_file(const std::filesystem::path& path);
+  Status seal_block();
 
   const std::filesystem::path path_;
   const std::string_view cluster_id_;
   const ReplicaKey key_;
-  File file_;
+  std::string first_block_;  // Held back until the name of the file is known.
+  std::optional<DirectWriter> writer_;
   std::filesystem::path unfinished_path_;
-  std::string block_;
   int64_t size_ = 0;
-  int64_t stored_length_ = 0;
+  uint32_t block_checksum_ = 0;
   uint32_t adler32_ = kInitialAdler32;
 };
 
@@ -61,7 +60,8 @@ class ReplicaFileReader final : public ReplicaReader {
   // Checks the footer against `cluster_id`, `key` and the file's length. The range is the whole replica.
   static Result<ReplicaFileReader> open(const std::filesystem::path& path, std::string_view cluster_id, ReplicaKey key);
 
-  Status set_range(int64_t offset, int64_t length);
+  // A long range bypasses the page cache unless `is_reused`, which says that more reads of it are likely.
+  Status set_range(int64_t offset, int64_t length, bool is_reused = false);
   Result<std::string_view> read() override;
 
   // Reads the whole replica from the device, not from the page cache, and also checks its Adler-32. `on_progress`
@@ -71,7 +71,10 @@ class ReplicaFileReader final : public ReplicaReader {
   const FileRecord& record() const { return record_; }
 
  private:
+  Result<std::string_view> read_block(int64_t block_index, size_t stored_bytes);
+
   File file_;
+  std::unique_ptr<DirectReader> direct_reader_;  // Covers the range's blocks before its last.
   ReplicaId replica_id_;
   FileRecord record_;
   std::unique_ptr<char[]> block_;
