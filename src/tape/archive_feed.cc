@@ -139,7 +139,10 @@ Status ArchiveFeed::fetch_file(ClaimedFile& file, const std::stop_token& stop) {
       fetch_possible_.wait(lock, stop, [&] { return offset < consumed_offset_ + mount_.limits.buffer_bytes; });
     }
     if (stop.stop_requested()) return make_error(ErrorCode::cancelled, "the mount has ended");
-    std::string records = FTA_TRY(encoder.encode_next(payload));
+    const int64_t max_bytes = mount_.limits.command_bytes;
+    const int64_t remaining_bytes = file.stream_offset + file.header.get_length() - offset;
+    std::string records = FTA_TRY(
+        encoder.encode_next(payload, max_bytes, mount_.chunks.take_chunk(std::min(max_bytes, remaining_bytes))));
     offset += std::ssize(records);
     file.records.push(std::move(records));
   }

@@ -6,11 +6,39 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/clock.h"
 #include "tape/format.h"
 
 namespace fta::tape {
+
+// Keeps the large chunks of one mount for reuse: allocating, clearing and freeing them would cost the drive's thread
+// several percent of its time. It never holds more than were in use at once. Thread-safe.
+class ChunkPool {
+ public:
+  explicit ChunkPool(int64_t full_chunk_bytes) : min_bytes_(full_chunk_bytes) {}
+
+  // Returns a string of unspecified size and content for about `byte_count` bytes.
+  std::string take_chunk(int64_t byte_count) {
+    const std::scoped_lock lock(mutex_);
+    // A small file must not hold a large chunk, since the drive's memory limit counts sizes, not capacities.
+    if (chunks_.empty() || chunks_.back().capacity() > 2 * static_cast<size_t>(byte_count)) return {};
+    std::string chunk = std::move(chunks_.back());
+    chunks_.pop_back();
+    return chunk;
+  }
+
+  void return_chunk(std::string chunk) {
+    const std::scoped_lock lock(mutex_);
+    if (chunk.capacity() >= min_bytes_) chunks_.push_back(std::move(chunk));
+  }
+
+ private:
+  const size_t min_bytes_;
+  std::mutex mutex_;
+  std::vector<std::string> chunks_;
+};
 
 // Thread-safe. The producer bounds the size, because one limit covers all the queues of a drive.
 class ChunkQueue {

@@ -11,9 +11,11 @@ Error make_buffer_error(const Error& error) { return {ErrorCode::unavailable, "b
 
 }  // namespace
 
-Delivery::Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, const catalog::RecallJob& job) : job_(job) {
-  result_ = workers.start_task(std::packaged_task<Status()>([this, &replicas] {
-    Status status = deliver(replicas);
+Delivery::Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks,
+                   const catalog::RecallJob& job)
+    : job_(job) {
+  result_ = workers.start_task(std::packaged_task<Status()>([this, &replicas, &chunks] {
+    Status status = deliver(replicas, chunks);
     if (!status) records_.abort(status.error());
     return status;
   }));
@@ -28,18 +30,20 @@ bool Delivery::wait_until_finished(double timeout_s) const {
   return result_.wait_for(Seconds(timeout_s)) == std::future_status::ready;
 }
 
-Status Delivery::deliver(buffer::ReplicaClient& replicas) {
+Status Delivery::deliver(buffer::ReplicaClient& replicas, ChunkPool& chunks) {
   const catalog::Segment& segment = job_.segment;
   auto opened = replicas.open_writer({segment.file_id, segment.size, segment.adler32}, job_.space_class);
   reservation_promise_.set_value(opened ? Status{} : tl::unexpected(opened.error()));
   const auto writer = FTA_TRY(std::move(opened).map_error(make_buffer_error));
   std::string chunk;
   const ByteSource source = make_part_source([&]() -> Result<std::string_view> {
+    chunks.return_chunk(std::exchange(chunk, {}));
     chunk = FTA_TRY(records_.pop());
     return chunk;
   });
   FTA_TRY(read_segment(source, segment,
                        [&](std::string_view block) { return writer->write(block).map_error(make_buffer_error); }));
+  chunks.return_chunk(std::move(chunk));
   FTA_FAULT_POINT("recall.after_read");
   return writer->finish().map_error(make_buffer_error);
 }

@@ -14,7 +14,7 @@ namespace fta::tape {
 // published. Destruction abandons the bytes that are not yet decoded.
 class Delivery {
  public:
-  Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, const catalog::RecallJob& job);
+  Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks, const catalog::RecallJob& job);
   ~Delivery();
 
   const catalog::RecallJob& job() const { return job_; }
@@ -28,7 +28,7 @@ class Delivery {
   const Status& wait_for_result() const { return result_.get(); }
 
  private:
-  Status deliver(buffer::ReplicaClient& replicas);
+  Status deliver(buffer::ReplicaClient& replicas, ChunkPool& chunks);
 
   const catalog::RecallJob job_;
   ChunkQueue records_;

@@ -57,17 +57,18 @@ Result<Label> read_label(const ByteSource& source) {
   return label;
 }
 
-Result<std::string> SegmentEncoder::encode_next(const ByteSource& payload) {
+Result<std::string> SegmentEncoder::encode_next(const ByteSource& payload, int64_t max_bytes, std::string output) {
   FTA_CHECK(!is_finished_);
-  const int64_t block_bytes = std::min(kDataBlockBytes, header_.size - offset_);
-  std::string output;
-  output.reserve(get_segment_length(block_bytes, header_.path.size()));
+  const int64_t end_offset = std::min(offset_ + max_bytes, header_.size);
+  output.clear();
+  output.reserve(get_segment_length(end_offset - offset_, header_.path.size()));
   if (offset_ == 0) {
     std::string body = encode_identity(header_);
     append_integer<uint16_t>(body, header_.copy_number);
     append_record(output, RecordType::header, body + header_.path);
   }
-  if (block_bytes > 0) {
+  while (offset_ < end_offset) {
+    const int64_t block_bytes = std::min(kDataBlockBytes, end_offset - offset_);
     adler32_ = compute_adler32(FTA_TRY(append_record(output, RecordType::data, block_bytes, payload)), adler32_);
     offset_ += block_bytes;
   }

@@ -56,14 +56,16 @@ using ByteSink = std::function<Status(std::string_view)>;
 
 std::string encode_label(const Label& label);
 
-// Encodes one file, a data block at a time.
+// Encodes one file, a few data blocks at a time.
 class SegmentEncoder {
  public:
   explicit SegmentEncoder(FileHeader header) : header_(std::move(header)) {}
 
-  // Returns the record of the next block of `payload`, preceded by the header if it is the first and followed by the
-  // trailer if it is the last. Fails with digest_mismatch instead of producing a trailer for a wrong Adler-32.
-  Result<std::string> encode_next(const ByteSource& payload);
+  // Returns the records of the next `max_bytes` (whole blocks) of `payload`, preceded by the header if they are the
+  // first and followed by the trailer if they are the last. `output` only supplies memory. Fails with digest_mismatch
+  // instead of producing a trailer for a wrong Adler-32.
+  Result<std::string> encode_next(const ByteSource& payload, int64_t max_bytes = kDataBlockBytes,
+                                  std::string output = {});
   bool is_finished() const { return is_finished_; }
 
  private:

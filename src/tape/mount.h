@@ -6,6 +6,7 @@
 #include "buffer/replica_client.h"
 #include "common/clock.h"
 #include "node/context.h"
+#include "tape/chunk_queue.h"
 #include "tape/drive.h"
 #include "tape/session_limits.h"
 
@@ -21,6 +22,7 @@ struct Mount {
   const std::stop_token revocation;  // End now: the mount is revoked, or the process stops.
   catalog::MountedTape mounted;      // The answer of BeginMount.
   catalog::EndMount outcome;
+  mutable ChunkPool chunks{limits.command_bytes};
 
   Label get_label() const { return {context.config.cluster_id, order.tape_id, mounted.tape.generation}; }
 

@@ -105,7 +105,7 @@ class ReadSession {
   }
 
   void reserve_next() {
-    reserved_.emplace_back(workers_, mount_.replicas, queued_.front());
+    reserved_.emplace_back(workers_, mount_.replicas, mount_.chunks, queued_.front());
     queued_.pop_front();
     ++taken_job_count_;
   }
@@ -159,7 +159,9 @@ class ReadSession {
         sleep_for(kBackpressurePollIntervalS);
         continue;
       }
-      std::string chunk(std::min(remaining_bytes, kDataBlockBytes), '\0');
+      const int64_t chunk_bytes = std::min(remaining_bytes, mount_.limits.command_bytes);
+      std::string chunk = mount_.chunks.take_chunk(chunk_bytes);
+      chunk.resize(chunk_bytes);
       FTA_TRY(drive_.read(chunk));
       remaining_bytes -= std::ssize(chunk);
       if (!delivery.records().push(std::move(chunk))) break;

@@ -9,8 +9,9 @@
 namespace fta::tape {
 
 struct SessionLimits {
-  int64_t buffer_bytes;  // Memory of one drive for data on its way to or from the tape.
-  int64_t lead_bytes;    // How far ahead of the head jobs are claimed and buffer space is reserved.
+  int64_t buffer_bytes;   // Memory of one drive for data on its way to or from the tape.
+  int64_t command_bytes;  // Payload per drive command, in whole blocks. The time between two commands is lost.
+  int64_t lead_bytes;     // How far ahead of the head jobs are claimed and buffer space is reserved.
   int64_t claim_min_bytes;
   int64_t claim_max_bytes;
   double max_bypass_s;  // How long staying with a dataset may delay an older job.
@@ -27,8 +28,10 @@ inline SessionLimits derive_session_limits(const TapeSettings& settings, int dri
   constexpr double kFlushAgeFactor = 30;  // Keeps flushes near 3% of a streaming drive's time.
   const int64_t rate = std::min(settings.drive_rate_bytes_per_s, int64_t{1} << 40);
   const double exchange_s = settings.mount_s + settings.unmount_s;
-  return {.buffer_bytes =
-              std::max(2 * kDataBlockBytes, std::min({rate, kMaxDriveBufferBytes, kProcessBufferBytes / drive_count})),
+  const int64_t buffer_bytes =
+      std::max(2 * kDataBlockBytes, std::min({rate, kMaxDriveBufferBytes, kProcessBufferBytes / drive_count}));
+  return {.buffer_bytes = buffer_bytes,
+          .command_bytes = std::clamp<int64_t>(buffer_bytes / kDataBlockBytes / 8, 1, 8) * kDataBlockBytes,
           .lead_bytes = rate / 2 + 1,
           .claim_min_bytes = rate,
           .claim_max_bytes = 3 * rate,

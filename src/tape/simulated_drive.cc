@@ -11,7 +11,8 @@ namespace {
 constexpr double kMaxOvershootS = 0.01;  // A longer delay is a stall of the process, which the drive cannot make up.
 constexpr double kLockPollIntervalS = 0.01;
 constexpr int64_t kWritebackBytes = 8 << 20;
-constexpr int64_t kStoredPositionStepCount = 1000;  // Resolution of the head position that survives a crash.
+constexpr int64_t kCachedBytes = 8 * kWritebackBytes;  // Behind a streaming head.
+constexpr int64_t kStoredPositionStepCount = 1000;     // Resolution of the head position that survives a crash.
 
 }  // namespace
 
@@ -60,7 +61,7 @@ Status SimulatedDrive::complete_load() {
   state_ = FTA_TRY(read_cartridge_state(memory_file_));
   const double recovery_s = state_.head_position ? get_locate_s(*state_.head_position) + settings_.unmount_s : 0;
   FTA_TRY(complete_command(start_s, recovery_s));
-  position_ = stored_position_ = writeback_position_ = 0;
+  position_ = stored_position_ = writeback_position_ = cached_position_ = 0;
   is_directory_synced_ = false;
   const double load_start_s = clock_.get_time_s();
   FTA_TRY(store_head_position(0));
@@ -96,6 +97,7 @@ Status SimulatedDrive::locate(int64_t position) {
     return make_error(ErrorCode::corrupt, "position {} is beyond the end of data of {}", position, tape_file_.path());
   }
   FTA_TRY(complete_command(start_s, get_locate_s(std::abs(position - position_))));
+  cached_position_ = position;
   return move_head(position);
 }
 
@@ -186,6 +188,12 @@ Status SimulatedDrive::write_memory(const CartridgeMemory& memory) {
 
 Status SimulatedDrive::move_head(int64_t position) {
   position_ = position;
+  // A tape has no cache, and reusing these pages costs far less than allocating others.
+  if (position - cached_position_ >= kCachedBytes + kWritebackBytes) {
+    const int64_t end_position = (position - kCachedBytes) / kWritebackBytes * kWritebackBytes;
+    ::posix_fadvise(tape_file_.descriptor(), cached_position_, end_position - cached_position_, POSIX_FADV_DONTNEED);
+    cached_position_ = end_position;
+  }
   if (std::abs(position - stored_position_) <= capacity_bytes_ / kStoredPositionStepCount) return {};
   stored_position_ = position;
   return store_head_position(position);

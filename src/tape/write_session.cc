@@ -115,11 +115,12 @@ class WriteSession {
     while (drive_.device().get_position() < end_position) {
       FTA_TRY(mount_.check_not_revoked());
       if (!wait_for_records(file)) continue;
-      const Result<std::string> records = file.records.pop();
+      Result<std::string> records = file.records.pop();
       if (!records) return discard_tail().map([] { return false; });
       feed.consume_bytes(std::ssize(*records));
       mark_unflushed();
       FTA_TRY(drive_.write(*records));
+      mount_.chunks.return_chunk(std::move(*records));
       FTA_FAULT_POINT("archive.after_block");
     }
     batch_.segments.push_back(
