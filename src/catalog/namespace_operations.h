@@ -81,7 +81,8 @@ struct ListDirectory {
   std::string path;
   std::string after_name;
   int limit = 2000;
-  FTA_FIELDS(ListDirectory, path, after_name, limit)
+  bool is_names_only = false;  // Fills only `name` and `is_directory`, and reads no file's state.
+  FTA_FIELDS(ListDirectory, path, after_name, limit, is_names_only)
 };
 
 struct UploadOutcome {

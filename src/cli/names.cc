@@ -60,7 +60,8 @@ Status list_entries(const Session& session, const std::string& path, bool is_lon
     return {};
   };
   if (session.is_json) fmt::print("[");
-  FTA_TRY(root.is_directory ? session.client.list_directory(path, print_entry) : print_entry(root));
+  const bool is_names_only = !is_long && !session.is_json;
+  FTA_TRY(root.is_directory ? session.client.list_directory(path, print_entry, {}, is_names_only) : print_entry(root));
   if (session.is_json) fmt::print("]\n");
   return {};
 }

@@ -94,8 +94,8 @@ Result<catalog::Entry> Client::get_entry(const std::string& path, const CallOpti
 }
 
 Status Client::list_directory(const std::string& path, const std::function<Status(const catalog::Entry&)>& visit,
-                              const CallOptions& options) {
-  for (catalog::ListDirectory request{.path = path};;) {
+                              const CallOptions& options, bool is_names_only) {
+  for (catalog::ListDirectory request{.path = path, .is_names_only = is_names_only};;) {
     const auto entries = FTA_TRY(call<std::vector<catalog::Entry>>(kListTarget, request, options));
     for (const catalog::Entry& entry : entries) FTA_TRY(visit(entry));
     if (std::ssize(entries) < request.limit) return {};

@@ -82,7 +82,7 @@ class Client {
   Result<catalog::Entry> get_entry(const std::string& path, const CallOptions& options = {});
   // Calls `visit` for each child, in byte order of the names. An error from `visit` ends the call.
   Status list_directory(const std::string& path, const std::function<Status(const catalog::Entry&)>& visit,
-                        const CallOptions& options = {});
+                        const CallOptions& options = {}, bool is_names_only = false);
   Result<catalog::UsagePage> get_usage(const std::string& path, const std::string& after_name,
                                        const CallOptions& options = {});
   // Errors: already_exists, parent_missing.
