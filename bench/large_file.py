@@ -50,6 +50,10 @@ class Cluster:
     def get_locality(self) -> str:
         return str(self.post_json("/api/v1/archiveinfo", {"paths": [ARCHIVE_PATH]})[0]["locality"])
 
+    def list_pids(self) -> list[int]:
+        """Of the ftad processes."""
+        return [node["pid"] for node in self.read_description()["nodes"] if node["role"] != "catalog"]
+
     def get_peak_resident_bytes(self) -> dict[str, int]:
         peaks = {}
         for node in self.read_description()["nodes"]:
