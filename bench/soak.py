@@ -2,9 +2,9 @@
 """Check that resource use levels off under continuous write, recall, delete and repack on a nearly full library.
 
 Fills the tapes of a new cluster, then replaces and recalls random files. Each metric's peak in the last quarter of the
-run may exceed its peak in the third quarter by 10% plus a constant; linear growth from zero exceeds it by 33%. The
-record lifetimes are shortened to a minute, but the catalog keeps the outcomes of its own retries for 600 s, so a run of
-under 1200 s fails. Ends with a deep audit. Needs 5 GB of free disk space.
+run may exceed its peak in the third quarter only by GROWTH_LIMITS; linear growth from zero exceeds it by 33%. The
+record lifetimes are shortened to a minute, but the catalog keeps the outcomes of its own retries for 600 s, so a run
+needs at least 1200 s. Ends with a deep audit. Needs 5 GB of free disk space.
 """
 
 import argparse
@@ -29,11 +29,13 @@ import requests
 
 from large_file import Cluster
 
+RECLAIM_DEADLINE_S = 300
 SETTINGS = {
-    "tapes": 80, "tape_capacity_bytes": "25MB", "buffer_capacity_bytes": "150MB", "reclaim_deadline_s": 300,
+    "tapes": 80, "tape_capacity_bytes": "25MB", "buffer_capacity_bytes": "150MB",
     "mount_s": 0.1, "unmount_s": 0.1, "full_locate_s": 0.2, "flush_s": 0.02, "catalog_max_wal_bytes": "256MiB",
     "idempotency_key_lifetime_s": 60, "stage_request_lifetime_s": 60, "delete_log_lifetime_s": 60,
     "tape_verify_interval_s": 120, "library_scan_interval_s": 30, "scrub_pause_s": 30,
+    "reclaim_deadline_s": RECLAIM_DEADLINE_S,
 }
 FILE_COUNT = 8000  # 80% of a pool's capacity.
 MAX_FILE_BYTES = 200_000
@@ -42,9 +44,9 @@ BATCH_FILE_COUNT = 8
 CYCLE_INTERVAL_S = 3
 OPERATION_TIMEOUT_S = 120
 SAMPLE_INTERVAL_S = 5
-GROWTH_FACTOR = 1.1
-# By the prefix of a metric's name. The other metrics are counters.
-GROWTH_ALLOWANCES = {"memory_bytes": 2 << 20, "descriptors": 16, "table_bytes": 256 << 10, "dead_bytes": 25_000_000}
+# (factor, addend) by the prefix of a metric's name. Sizes in the catalog have little noise, so their limit is tighter.
+GROWTH_LIMITS = {"memory_bytes": (1.1, 2 << 20), "descriptors": (1.1, 16), "dead_bytes": (1.1, 25e6),
+                 "unarchived_bytes": (1.1, 25e6), "table_bytes": (1.03, 64 << 10), "index_bytes": (1.03, 64 << 10)}
 
 Sample = dict[str, float]
 
@@ -139,14 +141,18 @@ def sample_tables(cluster: Cluster) -> Sample:
             user="fta", dbname="fta", password=config["catalog_password"], target_session_attrs="primary",
             connect_timeout=10)) as connection:
         cursor = connection.cursor()
-        cursor.execute("SELECT 'table_bytes:' || relname, pg_total_relation_size(relid) FROM pg_stat_user_tables")
+        cursor.execute("SELECT 'table_bytes:' || relname, pg_table_size(relid) FROM pg_stat_user_tables UNION ALL "
+                       "SELECT 'index_bytes:' || relname, pg_indexes_size(relid) FROM pg_stat_user_tables")
         return {name: size for name, size in cursor}
 
 
 def take_sample(cluster: Cluster, description: Any, clients: list[Client]) -> Sample:
-    tape = json.loads(cluster.run_fta("status", "--json"))["tape"]
+    status = json.loads(cluster.run_fta("status", "--json"))
+    tape = status["tape"]
     return {**sample_processes(description), **sample_tables(cluster), "dead_bytes": tape["dead_bytes"],
             "live_fraction": tape["live_bytes"] / tape["capacity_bytes"], "tape_written_bytes": tape["written_bytes"],
+            "unarchived_bytes": status["buffer"]["unarchived_bytes"],
+            "oldest_delete_age_s": status["reclaim"].get("oldest_delete_age_s") or 0,
             **{name: sum(client.counts[name] for client in clients) for name in clients[0].counts}}
 
 
@@ -178,9 +184,11 @@ def check_samples(samples: list[Sample]) -> list[str]:
     for name in sorted(samples[-1]):
         peaks = [max(sample.get(name, 0) for sample in quarter) for quarter in quarters]
         print(f"{name:42}", *(f"{peak:14,.2f}" for peak in peaks))
-        allowance = GROWTH_ALLOWANCES.get(name.split(":")[0])
-        if allowance is not None and peaks[3] > GROWTH_FACTOR * peaks[2] + allowance:
+        limit = GROWTH_LIMITS.get(name.split(":")[0])
+        if limit and peaks[3] > limit[0] * peaks[2] + limit[1]:
             failures.append(f"{name} grew from {peaks[2]:,.0f} to {peaks[3]:,.0f}")
+        if name == "oldest_delete_age_s" and max(peaks) > RECLAIM_DEADLINE_S:
+            failures.append(f"a delete was unreclaimed after {max(peaks):.0f} s")
         if name == "recalled" and peaks[3] - peaks[2] < (peaks[1] - peaks[0]) / 2:
             failures.append("the last quarter completed under half as many cycles as the second")
     return failures
