@@ -47,3 +47,12 @@ See [fault-campaign-machines.md](fault-campaign-machines.md).
 | After a restart of the whole cluster, a catalog member stays "catching up" for minutes (seed 14) | It was killed in a rewind. Patroni started it while no member led, so with no source, and never reconfigures a server that refuses connections. Only the 300 s timeout applied | An incomplete copy that sees no leader gets the 10 s stall timeout, and is cloned | `test_incomplete_clone_that_starts_without_a_primary_is_cloned_again` |
 | Deleted files stay on tape after a library returns with an old disk, against P3 (seed 15) | The tapes were scratch with no dead bytes, so their loss ordered no erase mount. An erased tail that came back was not noticed at all | A loss makes the tape due for a relabel, and the library scan reports tails | `test_deleted_file_that_an_old_disk_brings_back_is_erased_again` |
 | A paused tape server's jobs wait 15.5 s, against 5 to 6 s after SIGKILL | The next write mount chose the same tape, and waited 11 s for a cartridge that the paused process held | Expiry makes the server's tapes unmountable for 4 s | `test_tape_of_an_expired_server_is_avoided_at_first`; `bench/failover.py` |
+
+## Found by fuzzing and by the sanitizers
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A trace with `preload_capacity_bytes` 3e56 is undefined behaviour. Found after 220 s; the first 60 s found nothing | An unchecked conversion to `int64_t` | A range check | `Trace.ErrorNamesLineAndCause` |
+| TSan reports a thread leak when a buffer node stops while a peer is down | `_exit` comes between the end of a probe and its join | Not a defect: `src/apps/tsan_options.cc` turns that report off | |
+| TSan reports a race in `ASN1_STRING_cmp` between concurrent TLS handshakes | Both accesses are inside OpenSSL, whose atomics TSan cannot see | Taken as a false positive, and suppressed in the same file | |
+| `replay --verify-all` verifies no file from tape in a slow build | It skipped files that were not yet archived when the trace ended | It waits for them | `test_every_operation` under TSan |

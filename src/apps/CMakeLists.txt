@@ -1,10 +1,10 @@
-add_executable(ftad ftad.cc)
+add_executable(ftad ftad.cc tsan_options.cc)
 target_link_libraries(ftad fta_admin fta_buffer fta_gateway fta_node fta_scheduler fta_tape)
 
-add_executable(fta fta.cc)
+add_executable(fta fta.cc tsan_options.cc)
 target_link_libraries(fta fta_cli)
 
-add_executable(fta-bench fta_bench.cc)
+add_executable(fta-bench fta_bench.cc tsan_options.cc)
 target_link_libraries(fta-bench fta_bench fta_control_bench fta_simulator)
 add_dependencies(fta-bench fta ftad)
 

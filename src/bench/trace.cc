@@ -128,7 +128,11 @@ Status Trace::apply_assignment(const std::string& assignment) {
   const std::string key = assignment.substr(0, separator);
   const std::string value = separator == std::string::npos ? "" : assignment.substr(separator + 1);
   if (key == "preload_capacity_bytes") {
-    preload_capacity_bytes = static_cast<int64_t>(FTA_TRY(parse_quantity(key, value)));
+    const double capacity_bytes = FTA_TRY(parse_quantity(key, value));
+    if (capacity_bytes < 0 || capacity_bytes > 1e18) {
+      return make_error(ErrorCode::invalid_argument, "{} is {}, expected 0 to 1e18", key, value);
+    }
+    preload_capacity_bytes = static_cast<int64_t>(capacity_bytes);
     return {};
   }
   Settings parsed_settings;

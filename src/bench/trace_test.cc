@@ -59,6 +59,7 @@ TEST(Trace, ErrorNamesLineAndCause) {
   EXPECT_EQ(get_error_message(R"({"version":2,"cluster":{}})"), "line 1: version is 2, expected 1");
   EXPECT_THAT(get_error_message(R"({"op":"get"})"), HasSubstr("line 1: expected the header"));
   EXPECT_THAT(get_error_message(R"({"version":1,"cluster":{"drivs":2}})"), HasSubstr("drivs"));
+  EXPECT_THAT(get_error_message(R"({"version":1,"cluster":{"preload_capacity_bytes":3e56}})"), HasSubstr("0 to 1e18"));
   EXPECT_THAT(get_line_error("\n{"), HasSubstr("line 3: malformed JSON"));
   EXPECT_EQ(get_line_error(R"({"t":0,"op":"copy"})"), "line 2: unknown op \"copy\"");
   EXPECT_EQ(get_line_error(R"({"t":0,"op":"put","user":"u","path":"/a"})"), "line 2: size is missing");

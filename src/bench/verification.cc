@@ -47,8 +47,8 @@ Status check_paths(const Testbed& testbed, std::span<const std::string> paths, F
     testbed.history.judge_presence(path, interval, "the final archiveinfo");
     if (locality == catalog::Locality::lost) {
       testbed.recorder.add_violation({"file_lost", path, "the final archiveinfo reports the file as LOST"});
-    } else if (is_archived(*locality) && testbed.history.find_versions(path).back().put != nullptr) {
-      inventory.written_paths.push_back(path);
+    } else if (locality != catalog::Locality::none && testbed.history.find_versions(path).back().put != nullptr) {
+      (is_archived(*locality) ? inventory.written_paths : inventory.unarchived_paths).push_back(path);
     }
   }
   return {};
@@ -64,7 +64,9 @@ Status evict_files(const Testbed& testbed, std::vector<std::string> paths) {
     const auto localities = FTA_TRY(testbed.client.get_localities(paths, options));
     std::vector<std::string> remaining_paths;
     for (size_t index = 0; index < paths.size(); ++index) {
-      if (localities.at(index) == catalog::Locality::disk_and_tape) remaining_paths.push_back(paths[index]);
+      const auto locality = localities.at(index);
+      if (locality == catalog::Locality::disk || locality == catalog::Locality::disk_and_tape)
+        remaining_paths.push_back(paths[index]);
     }
     if (remaining_paths.size() < paths.size()) {
       deadline_s = get_monotonic_s() + testbed.stall_timeout_s;
@@ -121,6 +123,7 @@ Status read_back_files(const Testbed& testbed, const FileInventory& inventory, b
   std::vector<Operation> operations = {{.kind = OperationKind::recall,
                                         .user = kUser,
                                         .paths = select_paths(inventory.written_paths, inventory.put_count)}};
+  if (verifies_all) std::ranges::copy(inventory.unarchived_paths, std::back_inserter(operations.front().paths));
   const int64_t file_count = std::ssize(operations.front().paths);
   spdlog::info("Evicting {} of the written files from the buffer", file_count);
   FTA_TRY(evict_files(testbed, operations.front().paths));

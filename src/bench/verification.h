@@ -10,8 +10,9 @@
 namespace fta::bench {
 
 struct FileInventory {
-  std::vector<std::string> written_paths;  // Live, and the target of a put.
-  std::vector<std::string> absent_paths;   // Sorted.
+  std::vector<std::string> written_paths;     // Live, and the target of a put.
+  std::vector<std::string> unarchived_paths;  // Written, and not yet on tape.
+  std::vector<std::string> absent_paths;      // Sorted.
   int64_t put_count = 0;
 };
 

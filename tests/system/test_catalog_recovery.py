@@ -441,7 +441,8 @@ def test_member_that_has_fetched_the_history_of_an_earlier_fork_starts(catalog):
     newest_path = max(wal_directory.glob("*.history"))
     timeline = int(newest_path.stem, 16)
     # The member's last checkpoint lies after this fork.
-    (wal_directory / f"{timeline + 1:08X}.history").write_text(f"{timeline - 1}\t0/1000000\tno recovery target specified\n")
+    (wal_directory / f"{timeline + 1:08X}.history").write_text(
+        f"{timeline - 1}\t0/1000000\tno recovery target specified\n")
     catalog.start(*MEMBERS)
     catalog.check_recovery()
 
