@@ -79,6 +79,7 @@ json::object make_local_configuration(const Members& members, const NodeConfig& 
       {"data_dir", directory.get_path(Postgresql::kDataDirectory)},
       {"bin_dir", directory.get_path("bin")},
       {"pgpass", directory.get_path("pgpass")},
+      {"pg_ctl_timeout", 5},  // For this long, a starting standby is not pointed to a new primary.
       {"authentication", {{"superuser", user}, {"replication", user}}},
       {"pre_promote", fmt::format("{} --disable --config {}", curl_path, directory.get_path("promote.curl"))},
       // With a slot, pg_basebackup reports flush positions, and could confirm commits as a synchronous standby.
@@ -102,6 +103,8 @@ std::string make_dynamic_configuration(const Members& members) {
       {"loop_wait", 1},
       {"retry_timeout", (ttl_s - 1) / 2},
       {"primary_start_timeout", has_standby ? 0 : 300},
+      // A clean shutdown waits for a silent standby.
+      {"primary_stop_timeout", 5},
       {"maximum_lag_on_failover", int64_t{1} << 62},
       {"synchronous_mode", has_standby},
       {"synchronous_mode_strict", has_standby},

@@ -1,7 +1,7 @@
 """Runs Patroni with one rule added: a primary that has lost the leader key never gets it back without a promotion.
 
 Patroni 3.0.2 breaks that rule in two ways, and then rewinds the real primary, with its acknowledged commits. See
-journal/catalog-failover.md. The supervisor embeds this file.
+journal/catalog-failover.md. Two more changes shorten outages. The supervisor embeds this file.
 """
 
 from typing import Any
@@ -13,6 +13,7 @@ from patroni.ha import Ha, _MemberStatus
 
 original_is_healthiest_node = Ha.is_healthiest_node
 original_fetch_node_status = Ha.fetch_node_status
+original_handle_dcs_error = Ha._handle_dcs_error
 
 
 def renew_leader_key(etcd: Any) -> bool:
@@ -37,10 +38,16 @@ def fetch_node_status(ha: Any, member: Any) -> Any:
     return original_fetch_node_status(ha, member)
 
 
+def handle_dcs_error(ha: Any) -> Any:
+    """Keeps the primary while its lease can be valid. The original demotes it during an election in etcd."""
+    return "etcd is not accessible" if ha.is_leader() else original_handle_dcs_error(ha)
+
+
 assert hasattr(Etcd3, "_update_leader"), "unsupported Patroni version"
 Etcd3._update_leader = catch_return_false_exception(renew_leader_key)
 Ha.is_healthiest_node = is_healthiest_node
 Ha.fetch_node_status = fetch_node_status
+Ha._handle_dcs_error = handle_dcs_error
 
 if __name__ == "__main__":
     main()

@@ -77,6 +77,8 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       {"max_wal_size", format_megabytes(settings.catalog_max_wal_bytes)},
       {"wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes / 2)},
       {"max_slot_wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes * 4)},
+      // While nothing commits, abandoned backends use up all other connections.
+      {"superuser_reserved_connections", "16"},
       {"max_wal_senders", "24"},
       {"wal_level", "replica"},
       {"wal_log_hints", "on"},

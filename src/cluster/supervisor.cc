@@ -23,6 +23,7 @@ constexpr double kSettledIntervalS = 1;
 constexpr double kSynchronousStandbyPriorityS = 2;  // Its exclusive time to take a vacant leader key.
 constexpr double kIdleStallTimeoutS = 10;
 constexpr double kClosedStallTimeoutS = 300;  // For a standby that does not accept connections.
+constexpr double kStateLifetimeS = 4;         // After a pause, the last state is not reported.
 constexpr int kMaxRecoveryFailureCount = 3;
 
 class Supervisor {
@@ -61,6 +62,8 @@ class Supervisor {
   std::optional<WalState> catch_up_target_;
   int64_t replayed_lsn_ = 0;
   double stall_s_ = 0;
+  bool has_lost_source_ = false;  // The primary changed before a rewind or clone became consistent.
+  std::atomic<double> checked_at_s_ = 0;
 
   std::mutex mutex_;
   MemberState state_;  // The fields that are not about etcd.
@@ -86,6 +89,7 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
   }
   MemberState state;
   update_state([&](const MemberState& current) { state = current; });
+  if (get_monotonic_s() > checked_at_s_ + kStateLifetimeS) state.is_primary = state.is_current = false;
   state.etcd = etcd_.get_state();
   return exchange.respond_json(state);
 }
@@ -166,9 +170,11 @@ Status Supervisor::prepare_etcd_keys() {
 Status Supervisor::monitor(const std::stop_token& stop) {
   leader_seen_at_s_ = get_monotonic_s();
   stall_s_ = 0;
+  has_lost_source_ = false;
   bool is_settled = false;
   do {
     if (!is_child_running(patroni_pid_)) return make_error(ErrorCode::internal, "Patroni has exited");
+    const double start_s = get_monotonic_s();
     const auto leader = etcd_.client().get("leader");
     const auto sync_entry = leader ? etcd_.client().get("sync") : leader;
     FTA_TRY(etcd_.check(sync_entry.has_value()));
@@ -178,6 +184,7 @@ Status Supervisor::monitor(const std::stop_token& stop) {
       update_state([](MemberState& state) { state.is_primary = state.is_protected = state.is_current = false; });
       set_message("etcd has no quorum");
     }
+    checked_at_s_ = start_s;
     update_state(
         [&](const MemberState& state) { is_settled = state.is_current && (!state.is_primary || state.is_protected); });
   } while (sleep_for(is_settled ? kSettledIntervalS : kUnsettledIntervalS, stop));
@@ -217,7 +224,9 @@ Status Supervisor::follow_primary(const NodeConfig& primary, const Result<WalSta
   const auto upstream = query_wal_state(members_, primary);
   if (!upstream || !upstream->is_primary) return {};
 
-  if (!catch_up_target_ || catch_up_target_->timeline != upstream->timeline) catch_up_target_ = *upstream;
+  const bool has_new_primary = catch_up_target_ && catch_up_target_->timeline != upstream->timeline;
+  has_lost_source_ = !own && (has_lost_source_ || (has_new_primary && postgresql_.needs_more_wal()));
+  if (!catch_up_target_ || has_new_primary) catch_up_target_ = *upstream;
   const bool is_on_timeline = own && !own->is_primary && own->timeline == upstream->timeline;
   if (is_on_timeline && own->lsn >= catch_up_target_->lsn && !election_.is_caught_up()) {
     spdlog::info("caught up with {} on timeline {}", primary.name, own->timeline);
@@ -230,8 +239,7 @@ Status Supervisor::follow_primary(const NodeConfig& primary, const Result<WalSta
   // Sums intervals instead of reading the clock, so that a pause does not count.
   if (is_on_timeline && own->lsn >= upstream->lsn) stall_s_ = 0;
   if (!own || own->is_replay_idle) stall_s_ += is_current ? kSettledIntervalS : kUnsettledIntervalS;
-  if (!own && stall_s_ < kClosedStallTimeoutS) return {};
-  if (stall_s_ < kIdleStallTimeoutS) return {};
+  if (stall_s_ < (own || has_lost_source_ ? kIdleStallTimeoutS : kClosedStallTimeoutS)) return {};
   return discard_data_if_replaceable({ErrorCode::unavailable, "the standby cannot follow " + primary.name});
 }
 

@@ -332,6 +332,31 @@ def test_restart_recovers_from_sigkill_at_any_stage(catalog):
     catalog.check_recovery()
 
 
+@pytest.mark.parametrize("index", [1, 2], ids=["synchronous_standby", "other_standby"])
+def test_paused_standby_causes_no_failover(catalog, index):
+    roles = catalog.get_roles()
+    connection = catalog.connect_to_catalog()
+    catalog.pause(roles[index])
+    time.sleep(OBSERVATION_S)
+    connection.cursor().execute("INSERT INTO public.probe VALUES (-1)")
+    assert not connection.notices
+
+
+def test_commits_resume_when_the_primary_dies_while_its_predecessor_rejoins(catalog):
+    with catalog.write_continuously():
+        former_primary = catalog.wait_for_leader("catalog")
+        catalog.pause(former_primary)
+        primary = catalog.wait_for_leader("catalog", excluded_name=former_primary)
+        wait_until(lambda: catalog.get_node(primary, True)["detail"] == "primary")
+        catalog.resume(former_primary)
+        wait_until(lambda: "Demoting self" in catalog.read_log(former_primary))
+        time.sleep(2)
+        catalog.kill(primary)
+        catalog.check_rows()
+        catalog.start(primary)
+    catalog.check_recovery()
+
+
 def test_pauses_lose_no_commit(catalog):
     generator = random.Random(int(os.environ.get("FTA_SEED", 1)))
     with catalog.write_continuously():
