@@ -45,6 +45,11 @@ now stays while its lease can be valid, and `primary_stop_timeout` bounds the sh
 failed after 30 s. Abandoned backends also used up all connections. The timeout is now 5 s, a rewound copy whose source is
 gone is cloned again, and 16 connections are reserved.
 
+**Restarting all three programs after any failure** looked simplest. When the primary died during another member's rewind,
+that member's etcd restarted too, the quorum and the `sync` key were lost, and the catalog waited for the dead primary.
+etcd now outlives a restart of Patroni. The same run showed a loop: a supervisor sent its token of the previous etcd cluster,
+which etcd neither accepts nor refuses, but blocks on.
+
 | Smaller change | Gain |
 |---|---|
 | The candidate creates the replication slots | Patroni did so 2 s after the promotion |

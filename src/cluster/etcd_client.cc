@@ -78,6 +78,8 @@ Status EtcdClient::enable_authentication() {
     const auto response = send(path, request);
     if (!response && response.error().message.find("already exists") == std::string::npos) FTA_TRY(response);
   }
+  // etcd does not refuse a token of an earlier cluster, but waits for the log index that the token contains.
+  FTA_TRY(authenticate());
   return {};
 }
 

@@ -172,6 +172,12 @@ Status EtcdMember::wait_until_ready(const std::stop_token& stop) {
 }
 
 Status EtcdMember::check(bool has_quorum) {
+  Status status = check_process_and_quorum(has_quorum);
+  is_usable_ = status.has_value();
+  return status;
+}
+
+Status EtcdMember::check_process_and_quorum(bool has_quorum) {
   if (!is_child_running(pid_)) return make_error(ErrorCode::internal, "etcd has exited");
   std::unique_lock lock(mutex_);
   if (state_.has_quorum) quorum_lost_at_s_ = get_monotonic_s();

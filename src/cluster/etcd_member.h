@@ -17,6 +17,8 @@ class EtcdMember {
   Status wait_until_ready(const std::stop_token& stop);
   // To be called periodically. Fails if the process has exited, or if its cluster must be replaced.
   Status check(bool has_quorum);
+  // Returns 0 unless the process has become ready and has passed every check since.
+  pid_t get_usable_pid() const { return is_usable_ ? pid_ : 0; }
   // Announces that the process is dead.
   void reset();
 
@@ -29,12 +31,14 @@ class EtcdMember {
   Status join_as_learner(const NodeConfig& peer, const std::string& token);
   Status start_process(const std::string& token, const std::vector<std::string>& member_names, bool is_new_cluster);
   Status try_to_become_ready();
+  Status check_process_and_quorum(bool has_quorum);
 
   const Members& members_;
   const NodeConfig& node_;
   const MemberDirectory& directory_;
   EtcdClient client_;
   pid_t pid_ = 0;
+  bool is_usable_ = false;
   std::string learner_id_;  // Empty for a voter.
   double quorum_lost_at_s_ = 0;
 

@@ -131,11 +131,12 @@ std::optional<ProcessInfo> inspect_process(pid_t pid, const std::vector<ProcessT
   return ProcessInfo{pid, state == "T" || state == "t"};
 }
 
-Status kill_processes(const std::vector<ProcessTag>& tags) {
-  std::set<pid_t> stopped_pids;  // Stopping all of them first keeps one from reacting to the death of another.
-  FTA_TRY(
-      signal_until_done(tags, SIGSTOP, [&](const auto& process) { return stopped_pids.insert(process.pid).second; }));
-  return signal_until_done(tags, SIGKILL, [](const auto&) { return true; });
+Status kill_processes(const std::vector<ProcessTag>& tags) { return kill_processes_except(tags, 0); }
+
+Status kill_processes_except(const std::vector<ProcessTag>& tags, pid_t excluded_pid) {
+  std::set<pid_t> seen_pids = {excluded_pid};  // Stopping all first keeps one from reacting to the death of another.
+  FTA_TRY(signal_until_done(tags, SIGSTOP, [&](const auto& process) { return seen_pids.insert(process.pid).second; }));
+  return signal_until_done(tags, SIGKILL, [&](const auto& process) { return process.pid != excluded_pid; });
 }
 
 Status pause_processes(const std::vector<ProcessTag>& tags) {

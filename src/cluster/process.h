@@ -31,6 +31,7 @@ std::optional<ProcessInfo> inspect_process(pid_t pid, const std::vector<ProcessT
 
 // Each returns once every other process with one of `tags` has been reached, including those forked meanwhile.
 Status kill_processes(const std::vector<ProcessTag>& tags);
+Status kill_processes_except(const std::vector<ProcessTag>& tags, pid_t excluded_pid);
 Status pause_processes(const std::vector<ProcessTag>& tags);
 Status resume_processes(const std::vector<ProcessTag>& tags);
 

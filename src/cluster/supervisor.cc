@@ -115,8 +115,10 @@ Status Supervisor::run(const std::stop_token& stop) {
     } else {
       spdlog::warn("restarting the member: {}", error.message);
     }
-    FTA_TRY(kill_processes({tag}));
-    etcd_.reset();
+    // While another member is down, a restart of etcd would cost the quorum.
+    const pid_t etcd_pid = stop.stop_requested() ? 0 : etcd_.get_usable_pid();
+    FTA_TRY(kill_processes_except({tag}, etcd_pid));
+    if (etcd_pid == 0) etcd_.reset();
     const bool is_transient = error.code == ErrorCode::unavailable || error.code == ErrorCode::timeout;
     update_state([&](MemberState& state) {
       state = {.failure_count = state.failure_count + (is_transient ? 0 : 1), .message = error.message};
@@ -129,9 +131,10 @@ Status Supervisor::run(const std::stop_token& stop) {
 Status Supervisor::run_programs(const std::stop_token& stop) {
   Status recovery = postgresql_.start();
   if (postgresql_.is_empty()) election_.set_caught_up(false);
-  FTA_TRY(etcd_.start(stop));
+  const bool has_etcd = etcd_.get_usable_pid() != 0;
+  FTA_TRY(has_etcd ? etcd_.check(etcd_.client().get("leader").has_value()) : etcd_.start(stop));
   if (FTA_TRY(initialize_if_all_empty())) recovery = postgresql_.start();
-  FTA_TRY(etcd_.wait_until_ready(stop));
+  if (!has_etcd) FTA_TRY(etcd_.wait_until_ready(stop));
   FTA_TRY(prepare_etcd_keys());
   if (recovery) recovery = postgresql_.wait_for_recovery(stop);
   if (!recovery) {
@@ -249,7 +252,7 @@ Status Supervisor::discard_data_if_replaceable(const Error& cause) {
   if (primary != nullptr && primary->name != node_.name && FTA_TRY(query_wal_state(members_, *primary)).is_primary) {
     spdlog::warn("discarding the data, to clone {}: {}", primary->name, cause.message);
     election_.set_caught_up(false);
-    FTA_TRY(kill_processes({get_own_tag()}));
+    FTA_TRY(kill_processes_except({get_own_tag()}, etcd_.get_usable_pid()));
     FTA_TRY(postgresql_.discard_data());
   }
   return tl::unexpected(cause);

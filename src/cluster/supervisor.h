@@ -1,5 +1,5 @@
-// The main process of a catalog member. It runs PostgreSQL, etcd and Patroni, restarts all three if one fails, and
-// keeps a member with an old or empty disk from leading (R8). See docs/catalog-cluster.md.
+// The main process of a catalog member. It runs and restarts PostgreSQL, etcd and Patroni, and keeps a member with an
+// old or empty disk from leading (R8). See docs/catalog-cluster.md.
 #pragma once
 
 #include "common/config.h"

@@ -369,6 +369,14 @@ def test_pauses_lose_no_commit(catalog):
     catalog.check_recovery()
 
 
+def test_survivor_founds_a_new_etcd_cluster_with_the_restarted_members(catalog):
+    for survivor in MEMBERS:
+        others = [name for name in MEMBERS if name != survivor]
+        catalog.kill(*others)
+        catalog.start(*others)
+        catalog.check_recovery()
+
+
 def test_operator_can_force_a_promotion_without_a_lost_member(catalog):
     primary, synchronous, other = catalog.get_roles()
     catalog.kill_all()
