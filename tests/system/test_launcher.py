@@ -10,6 +10,7 @@ import socket
 import stat
 import subprocess
 
+import psutil
 import psycopg2
 import pytest
 import requests
@@ -38,6 +39,15 @@ def list_process_states(directory):
     return states
 
 
+def list_live_processes(processes, status=None):
+    selected = []
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.status() != psutil.STATUS_ZOMBIE and status in (None, process.status()):
+                selected.append(process)
+    return selected
+
+
 def test_default_cluster_has_the_documented_shape(cluster):
     cluster.write_file("/first", b"a write succeeds as soon as up returns")
     assert stat.S_IMODE((cluster.directory / "cluster.json").stat().st_mode) == 0o600
@@ -62,15 +72,18 @@ def test_catalog_services_require_their_passwords(cluster):
 
 
 def test_signals_reach_every_process_of_a_catalog_member(cluster):
-    directory = cluster.get_data_directory("catalog-1")
     cluster.pause("catalog-1")
-    states = list_process_states(directory)
-    assert len(states) >= 6 and set(states.values()) == {"T"}
+    supervisor = psutil.Process(cluster.get_node("catalog-1")["pid"])
+    processes = list_live_processes([supervisor, *supervisor.children(recursive=True)])
+    commands = "\n".join(" ".join(process.cmdline()) for process in processes)
+    assert all(title in commands for title in ("bin/etcd", "bin/patroni", "postgres -D", "checkpointer", "startup"))
+    assert {process.status() for process in processes} == {psutil.STATUS_STOPPED}
     assert cluster.get_node("catalog-1", True)["is_paused"]
     cluster.resume("catalog-1")
-    assert "T" not in list_process_states(directory).values()
+    assert list_live_processes(processes, psutil.STATUS_STOPPED) == []
     cluster.kill("catalog-1")
-    assert list_process_states(directory) == {}
+    assert list_live_processes(processes) == []
+    assert list_process_states(cluster.get_data_directory("catalog-1")) == {}
     assert cluster.get_node("catalog-1", True)["pid"] == 0
     cluster.pause("catalog-0", "buffer-0")
     cluster.down()
