@@ -62,7 +62,7 @@ class Supervisor {
   std::optional<WalState> catch_up_target_;
   int64_t replayed_lsn_ = 0;
   double stall_s_ = 0;
-  bool has_lost_source_ = false;  // The primary changed before a rewind or clone became consistent.
+  bool has_lost_source_ = false;  // The primary changed or was absent before a rewind or clone became consistent.
   std::atomic<double> checked_at_s_ = 0;
 
   std::mutex mutex_;
@@ -212,6 +212,8 @@ Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
     set_message("");
     return primary->name == node_.name ? Status() : follow_primary(*primary, own);
   }
+  // Patroni now starts the server as a standby of nobody, and reconfigures only a server that accepts connections.
+  has_lost_source_ = has_lost_source_ || is_incomplete;
   if (FTA_TRY(initialize_if_all_empty())) return make_error(ErrorCode::unavailable, "the database is new");
   if (members_.nodes().size() == 1) return {};
   if (has_sync_standby && get_monotonic_s() < leader_seen_at_s_ + kSynchronousStandbyPriorityS) return {};
