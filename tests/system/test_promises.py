@@ -207,10 +207,13 @@ def test_p4_slow_reader_keeps_its_replica_under_eviction_pressure(cluster):
     cluster.wait_until_archived(["/slow"])
     response = send_request_head(cluster, "GET", "/slow").getresponse()
     assert response.read(1000) == content[:1000]
-    for round_index in range(16):  # One replica of each file is more than the buffer holds.
-        cluster.wait_until_archived(list(write_files(cluster, f"/pressure{round_index}", 4, 4 * MEGABYTE)))
+    paths = []
+    for round_index in range(16):
+        paths += write_files(cluster, f"/pressure{round_index}", 4, 4 * MEGABYTE)
+        cluster.wait_until_archived(paths)
     cluster.release("none", ["/slow"])
-    assert cluster.get_locality("/pressure0/0") == "TAPE"
+    # Each node has its own LRU order, so only the count is certain: 150 MB beside /slow hold 37 of the 64 newer files.
+    assert [entry["locality"] for entry in cluster.get_archive_info(paths)].count("TAPE") >= 27
     assert cluster.get_locality("/slow") == "DISK_AND_TAPE"
     assert response.read() == content[1000:]
     cluster.evict(["/slow"])
