@@ -25,7 +25,7 @@ chunked upload is unknown, and so a small file is one `write`.
 The guess was that early writeback would be enough. It was not: CPU time stayed high and erratic until written pages
 were dropped, which points at the allocation of fresh pages. The price is that only the last 32 MiB of a file is in the
 page cache when a drive reads it. `O_DIRECT` needs a quarter of the CPU, but to overlap the network it needs several MiB
-of buffers per stream, and so a pool for 1,000 clients. It has not been built; the format allows it.
+of buffers per stream, and so a pool for 1,000 clients. It was built later: see [data-path.md](data-path.md).
 
 ## Small files: 20,000 files of 16 bytes, 32 threads, each synced with its directory
 
