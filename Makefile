@@ -7,7 +7,7 @@ TEST_WORKER_COUNT ?= $(shell expr $(CORE_COUNT) / 3 + 1)
 CXX_FILES := $(sort $(wildcard src/*/*.h src/*/*.cc src/*/*/*.h src/*/*/*.cc tests/fuzz/*.h tests/fuzz/*.cc))
 PYTHON_PROGRAMS := $(wildcard bench/*.py tools/*.py src/*/*.py) $(filter-out tests/checker/test_%,$(wildcard tests/checker/*.py))
 
-.PHONY: build demo test test-build lint unit-test system-test fuzz format packages test-packages clean
+.PHONY: build demo package test test-build lint unit-test system-test fuzz format packages test-packages clean
 .NOTPARALLEL:
 
 build: packages
@@ -16,6 +16,9 @@ build: packages
 
 demo: build
 	build/release/bin/fta-bench demo
+
+package: build
+	cpack --config build/release/CPackConfig.cmake -B build/package
 
 test: lint unit-test system-test
 

@@ -68,7 +68,7 @@ Status run_node(const std::string& config_file, const std::string& node_name) {
   const ClusterConfig config = FTA_TRY(load_cluster_config(config_file));
   FTA_TRY(node::configure_logging(node_name, config.settings.log_level));
   const auto node_config = std::ranges::find(config.nodes, node_name, &NodeConfig::name);
-  if (node_config == config.nodes.end() || node_config->role == Role::catalog) {
+  if (node_config == config.nodes.end() || node_config->role == Role::catalog || node_config->role == Role::backup) {
     return make_error(ErrorCode::invalid_argument, "{} has no buffer, tape or scheduler node named '{}'", config_file,
                       node_name);
   }

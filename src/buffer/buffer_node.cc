@@ -127,8 +127,6 @@ Result<std::unique_ptr<Upload>> BufferNode::open_upload(std::optional<int64_t> s
   return parts_->client.open_upload(size);
 }
 
-bool BufferNode::can_place_upload() const { return parts_->client.can_place_upload(); }
-
 ReplicaClient& BufferNode::replica_client() { return parts_->client; }
 
 }  // namespace fta::buffer

@@ -20,9 +20,6 @@ class BufferNode {
   // reservations grow as it is written. Errors: buffer_full, too_few_nodes, too_large (no two nodes can ever hold it).
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
 
-  // True if replicas of a new file could be placed in two failure domains, space permitting.
-  bool can_place_upload() const;
-
   ReplicaClient& replica_client();
 
  private:

@@ -160,15 +160,6 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   return upload;
 }
 
-bool ReplicaClient::can_place_upload() const {
-  const auto nodes = context_.membership.get_nodes();
-  std::set<std::string_view> domains;
-  for (const NodeInfo& node : nodes->nodes) {
-    if (accepts_replicas(node) && is_reachable(node)) domains.insert(node.failure_domain);
-  }
-  return domains.size() >= kUploadReplicaCount;
-}
-
 Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_replica(NodeId node_id, const ReadRequest& request) {
   if (local_ != nullptr && node_id == context_.membership.node_id()) return local_->open_reader(request);
   const auto nodes = context_.membership.get_nodes();

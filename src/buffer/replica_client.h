@@ -78,7 +78,6 @@ class ReplicaClient {
 
   // See BufferNode. Precondition: `local` is not null.
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
-  bool can_place_upload() const;
 
  private:
   Result<std::unique_ptr<ReplicaReader>> open_replica(NodeId node_id, const ReadRequest& request);

@@ -24,6 +24,7 @@ struct CatalogOptions {
   // Called when the catalog is another cluster's, is behind seen_position, or has been halted. Calls then fail with
   // `halted`.
   std::function<void(const Error&)> on_halt;
+  bool waits_for_backup = true;  // False only for a backup node's check before it streams.
 };
 
 // Thread-safe. Connects on demand, follows the primary, and applies missing migrations.

@@ -18,7 +18,8 @@ struct NodeState {
   std::string cluster_id;
   std::string node_name;
   CatalogPosition position;
-  FTA_FIELDS(NodeState, format_version, cluster_id, node_name, position)
+  Incarnation incarnation;  // Read by `fta cluster clear-halt`.
+  FTA_FIELDS(NodeState, format_version, cluster_id, node_name, position, incarnation)
 };
 
 [[noreturn]] void exit_with_alarm(const Error& error) {
@@ -95,6 +96,12 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   return self;
 }
 
+Status Membership::check_catalog(const ClusterConfig& config, const NodeConfig& node, double timeout_s) {
+  const auto position = FTA_TRY(read_position(std::filesystem::path(node.data_directory) / "node.json", config, node));
+  FTA_TRY(Catalog(config, {node.name, position, exit_with_alarm, false}).call(ListNodes{}, timeout_s));
+  return {};
+}
+
 Membership::~Membership() {
   if (catalog_) catalog_->shut_down();
 }
@@ -116,9 +123,10 @@ void Membership::send_heartbeat() {
 
 // A failure, as on a full disk, only leaves an older position, so the node goes on.
 void Membership::save_position() {
-  const Status status = replace_file(
-      state_path_,
-      format_json(NodeState{.cluster_id = cluster_id_, .node_name = node_name_, .position = catalog_->get_position()}));
+  const Status status = replace_file(state_path_, format_json(NodeState{.cluster_id = cluster_id_,
+                                                                        .node_name = node_name_,
+                                                                        .position = catalog_->get_position(),
+                                                                        .incarnation = incarnation()}));
   if (!has_save_failed_.exchange(!status) && !status)
     spdlog::error("cannot save the catalog position: {}", status.error().message);
 }

@@ -22,6 +22,9 @@ class Membership {
   static Result<std::unique_ptr<Membership>> join(const ClusterConfig& config, const NodeConfig& node);
   ~Membership();
 
+  // Makes only the check of join, without waiting for a backup node.
+  static Status check_catalog(const ClusterConfig& config, const NodeConfig& node, double timeout_s);
+
   Catalog& catalog() { return *catalog_; }
   NodeId node_id() const { return registration_.node_id; }
   Incarnation incarnation() const { return registration_.incarnation; }

@@ -89,6 +89,14 @@ Result<json::array> Transport::execute_batch(Connection& connection, const std::
   const std::string text = FTA_TRY(
       connection.execute("SELECT fta.execute_batch($1, $2, $3)",
                          {function.c_str(), requests.c_str(), members_.size() > 1 ? "t" : "f"}, should_abandon));
+  if (config_.settings.backup_nodes > 0 && options_.waits_for_backup) {
+    const char* needs_backup = config_.settings.backup_is_synchronous ? "t" : "f";
+    FTA_TRY(connection
+                .execute("SELECT fta.wait_for_backup($1, $2)", {needs_backup, members_.size() > 1 ? "t" : "f"},
+                         should_abandon)
+                .and_then([](const std::string& outcome) { return parse_json(outcome); })
+                .and_then(unwrap_response));
+  }
   json::array responses = std::move(FTA_TRY(parse_json(text)).as_array());
   advance_position({.transaction_id = responses.front().as_int64()});
   responses.erase(responses.begin());

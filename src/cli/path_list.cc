@@ -41,6 +41,7 @@ Result<std::vector<std::string>> read_path_list(const std::string& list_file) {
   }
   if (!stream.eof()) return mark_as_local<std::vector<std::string>>(make_system_error("read", list_file));
   auto paths = FTA_TRY(parse_path_list(text, list_file));
+  if (paths.empty()) fmt::print(stderr, "fta: the list {} contains no path\n", list_file);
   sort_and_deduplicate(paths);
   return paths;
 }

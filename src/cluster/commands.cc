@@ -2,7 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cluster/backup.h"
 #include "cluster/cluster.h"
+#include "cluster/halt.h"
 #include "cluster/secrets.h"
 #include "cluster/supervisor.h"
 #include "common/json.h"
@@ -12,6 +14,8 @@ namespace {
 
 struct Arguments : UpOptions {
   std::string node_name;
+  std::filesystem::path backup_directory;
+  ClearHaltOptions halt;
   bool is_json = false;
 };
 
@@ -91,11 +95,28 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
               [](Arguments& given) { return create_secrets(given.directory); })
       ->add_option("DIRECTORY", arguments->directory, "The inventory's secrets_directory")
       ->required();
-  CLI::App* member =
-      add_command("run-catalog-member", "Run one catalog member in the foreground",
-                  [](Arguments& given) { return run_catalog_member(given.config_file, given.node_name); });
-  member->add_option("--config", arguments->config_file, "The ftad.json that `up` wrote")->required();
-  member->add_option("--node", arguments->node_name, "Node name")->required();
+  CLI::App* restore = add_directory_option(add_command(
+      "restore-catalog", "Fill an empty catalog member from a backup",
+      [](Arguments& given) { return restore_catalog(given.directory, given.node_name, given.backup_directory); }));
+  restore->add_option("NAME", arguments->node_name, "A catalog member of this machine that is down")->required();
+  restore->add_option("--from", arguments->backup_directory, "A backup node's data directory, or one of its chains")
+      ->required();
+  CLI::App* halt =
+      add_directory_option(add_command("clear-halt", "Let the nodes start again after a halt",
+                                       [](Arguments& given) { return clear_halt(given.directory, given.halt); }));
+  halt->add_flag("--accept-older-catalog", arguments->halt.accepts_older_catalog,
+                 "Give up the commits that the catalog lacks; sets aside and lists this machine's unrecorded data");
+  halt->add_flag("--dry-run", arguments->halt.is_dry_run, "Only print what would change");
+
+  for (const NodeCommand& command : std::initializer_list<NodeCommand>{
+           {"run-catalog-member", "Run one catalog member in the foreground", run_catalog_member},
+           {"run-backup-node", "Run one backup node in the foreground", run_backup_node}}) {
+    CLI::App* foreground = add_command(std::get<0>(command), std::get<1>(command), [command](Arguments& given) {
+      return std::get<2>(command)(given.config_file, given.node_name);
+    });
+    foreground->add_option("--config", arguments->config_file, "The ftad.json that `up` wrote")->required();
+    foreground->add_option("--node", arguments->node_name, "Node name")->required();
+  }
 }
 
 }  // namespace fta::cluster

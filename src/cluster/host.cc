@@ -52,11 +52,12 @@ Result<Host> Host::create(const std::filesystem::path& directory, const ClusterC
     if (std::count(node_names.begin(), node_names.end(), node.name) == 0) continue;
     local_library_names.push_back(node.library);
     const int port = node.port + (node.role == Role::catalog ? kPatroniPort : 0);
-    status.nodes.push_back({.name = node.name,
-                            .role = node.role,
-                            .data_directory = node.data_directory,
-                            .url = get_node_url(config, {.host = node.host, .port = port}),
-                            .log_path = directory / "logs" / (node.name + ".log")});
+    status.nodes.push_back(
+        {.name = node.name,
+         .role = node.role,
+         .data_directory = node.data_directory,
+         .url = node.role == Role::backup ? "" : get_node_url(config, {.host = node.host, .port = port}),
+         .log_path = directory / "logs" / (node.name + ".log")});
     for (const NodeStatus& previous_node : previous ? previous->nodes : std::vector<NodeStatus>()) {
       if (previous_node.name == node.name) status.nodes.back().pid = previous_node.pid;
     }
@@ -115,8 +116,10 @@ Status Host::kill_leftover_processes() const {
 Status Host::save_status() const { return replace_file(directory_ / kStatusFile, format_json(status_) + "\n"); }
 
 Status Host::start_node(NodeStatus& node, const std::vector<int>& inherited_descriptors) const {
-  std::vector<std::string> arguments = {FTA_TRY(find_sibling_program(node.role == Role::catalog ? "fta" : "ftad"))};
+  std::vector<std::string> arguments = {
+      FTA_TRY(find_sibling_program(node.role == Role::catalog || node.role == Role::backup ? "fta" : "ftad"))};
   if (node.role == Role::catalog) arguments.insert(arguments.end(), {"cluster", "run-catalog-member"});
+  if (node.role == Role::backup) arguments.insert(arguments.end(), {"cluster", "run-backup-node"});
   arguments.insert(arguments.end(), {"--config", directory_ / kConfigFile, "--node", node.name});
   FTA_TRY(create_synced_directories(node.data_directory));
   node.pid = FTA_TRY(start_daemon({arguments, node.log_path, get_tag(node), inherited_descriptors}));

@@ -9,6 +9,7 @@ Members::Members(const ClusterConfig& config, Secrets secrets)
     : settings_(config.settings),
       secrets_(std::move(secrets)),
       nodes_(select_nodes(config.nodes, Role::catalog)),
+      backup_nodes_(select_nodes(config.nodes, Role::backup)),
       client_(
           {.connect_timeout_s = kCallTimeoutS, .io_timeout_s = kCallTimeoutS, .tls_ca_file = settings_.tls_ca_file}) {}
 

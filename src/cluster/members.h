@@ -36,6 +36,7 @@ class Members {
   const Settings& settings() const { return settings_; }
   const Secrets& secrets() const { return secrets_; }
   const std::vector<NodeConfig>& nodes() const { return nodes_; }
+  const std::vector<NodeConfig>& backup_nodes() const { return backup_nodes_; }
   const http::Client& client() const { return client_; }
   bool has_tls() const { return !settings_.tls_certificate_file.empty(); }
   bool is_majority(size_t count) const { return count > nodes_.size() / 2; }
@@ -74,6 +75,7 @@ class Members {
   Settings settings_;
   Secrets secrets_;
   std::vector<NodeConfig> nodes_;
+  std::vector<NodeConfig> backup_nodes_;
   http::Client client_;
 };
 

@@ -1,5 +1,6 @@
 #include "cluster/patroni.h"
 
+#include "cluster/backup.h"
 #include "cluster/etcd_client.h"
 #include "cluster/postgresql.h"
 #include "cluster/process.h"
@@ -98,8 +99,12 @@ json::object make_local_configuration(const Members& members, const NodeConfig& 
 std::string make_dynamic_configuration(const Members& members) {
   const int ttl_s = members.settings().catalog_leader_ttl_s;
   const bool has_standby = members.nodes().size() > 1;
+  json::array backup_slots;
+  for (const NodeConfig& node : members.backup_nodes())
+    backup_slots.push_back({{"name", get_backup_slot_name(node)}, {"type", "physical"}});
   return json::serialize(json::object{
       {"ttl", ttl_s},
+      {"ignore_slots", backup_slots},
       {"loop_wait", 1},
       {"retry_timeout", (ttl_s - 1) / 2},
       {"primary_start_timeout", has_standby ? 0 : 300},

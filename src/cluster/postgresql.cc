@@ -41,7 +41,8 @@ catalog::AbandonCheck make_timeout_check() {
   return [deadline_s = get_monotonic_s() + kQueryTimeoutS] { return get_monotonic_s() > deadline_s; };
 }
 
-// The connection accepts both SQL and replication commands.
+}  // namespace
+
 Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node) {
   auto parameters = catalog::make_connection_parameters(members.settings(), node);
   parameters.insert({{"user", "postgres"},
@@ -50,8 +51,6 @@ Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members&
                      {"replication", "database"}});
   return catalog::Connection::open(parameters, make_timeout_check());
 }
-
-}  // namespace
 
 Result<WalState> query_wal_state(const Members& members, const NodeConfig& node) {
   const auto connection = FTA_TRY(connect_as_superuser(members, node));

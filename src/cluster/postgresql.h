@@ -1,11 +1,15 @@
 // A catalog member's PostgreSQL server, up to the point where Patroni takes it over.
 #pragma once
 
+#include "catalog/connection.h"
 #include "cluster/member_directory.h"
 #include "cluster/members.h"
 #include "cluster/promotion.h"
 
 namespace fta::cluster {
+
+// The connection accepts both SQL and replication commands.
+Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node);
 
 // Asks the server of any member.
 Result<WalState> query_wal_state(const Members& members, const NodeConfig& node);

@@ -122,7 +122,7 @@ class Startup {
       return check_processes();
     }
     for (const NodeConfig& node : host_.config().nodes) {
-      if (node.role == Role::catalog || options.is_catalog_only) continue;
+      if (node.role == Role::catalog || node.role == Role::backup || options.is_catalog_only) continue;
       FTA_TRY(wait_for(host_.config().settings.start_timeout_s, [&] { return check_health(node); }));
     }
     // Until the standbys have caught up, the catalog cannot fail over. A long clone must not fail the start, though.

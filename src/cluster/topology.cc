@@ -20,6 +20,7 @@ Status check_range(std::string_view key, int value, int minimum, int maximum, st
 Status check_counts(const Settings& settings) {
   constexpr int kUnlimited = std::numeric_limits<int>::max();
   FTA_TRY(check_range("catalog_members", settings.catalog_members, 1, 3, "one primary and up to two standbys"));
+  FTA_TRY(check_range("backup_nodes", settings.backup_nodes, 0, 3, "each streams the whole WAL"));
   FTA_TRY(check_range("buffer_nodes", settings.buffer_nodes, 2, kUnlimited, "each write needs two replicas"));
   FTA_TRY(check_range("schedulers", settings.schedulers, 1, kUnlimited, "a scheduler assigns the mounts"));
   FTA_TRY(check_range("libraries", settings.libraries, settings.tape_copies, kUnlimited,
@@ -99,7 +100,8 @@ Result<ClusterConfig> make_local_topology(const std::filesystem::path& directory
   for (const auto& [role, count] : {std::pair(Role::catalog, settings.catalog_members),
                                     {Role::buffer, settings.buffer_nodes},
                                     {Role::tape, settings.tape_servers},
-                                    {Role::scheduler, settings.schedulers}}) {
+                                    {Role::scheduler, settings.schedulers},
+                                    {Role::backup, settings.backup_nodes}}) {
     for (int index = 0; index < count; ++index, port += get_port_count(role)) {
       const std::string name = fmt::format("{}-{}", get_name(role), index);
       NodeConfig& node =
@@ -121,6 +123,7 @@ Status complete_topology(ClusterConfig& config) {
   const auto count_nodes = [&](Role role) { return static_cast<int>(select_nodes(config.nodes, role).size()); };
   settings.catalog_members = count_nodes(Role::catalog);
   settings.buffer_nodes = count_nodes(Role::buffer);
+  settings.backup_nodes = count_nodes(Role::backup);
   settings.schedulers = count_nodes(Role::scheduler);
   settings.tape_servers = count_nodes(Role::tape);
   settings.libraries = static_cast<int>(config.libraries.size());

@@ -23,8 +23,9 @@ struct TopologySettings {
   int drives = 8;
   int tapes = 200;
   int tape_copies = 2;
+  int backup_nodes = 0;
   FTA_FIELDS(TopologySettings, catalog_members, buffer_nodes, schedulers, libraries, tape_servers, drives, tapes,
-             tape_copies)
+             tape_copies, backup_nodes)
 };
 
 struct CatalogSettings {
@@ -32,7 +33,10 @@ struct CatalogSettings {
   double catalog_wait_s = 30;   // How long a request waits for a catalog failover.
   double heartbeat_interval_s = 0.5;
   double lease_timeout_s = 3;
-  FTA_FIELDS(CatalogSettings, catalog_connections, catalog_wait_s, heartbeat_interval_s, lease_timeout_s)
+  bool backup_is_synchronous = true;  // With backup nodes, a catalog call returns once one has its WAL.
+  double backup_interval_s = 86'400;  // Between base backups.
+  FTA_FIELDS(CatalogSettings, backup_is_synchronous, backup_interval_s, catalog_connections, catalog_wait_s,
+             heartbeat_interval_s, lease_timeout_s)
 };
 
 struct CatalogMemberSettings {
@@ -124,7 +128,7 @@ using SettingsGroups =
 
 struct Settings : boost::mp11::mp_apply<boost::mp11::mp_inherit, SettingsGroups> {};
 
-BOOST_DEFINE_ENUM_CLASS(Role, buffer, tape, scheduler, catalog)
+BOOST_DEFINE_ENUM_CLASS(Role, buffer, tape, scheduler, catalog, backup)
 
 // A directory of tape files on one machine.
 struct LibraryConfig {

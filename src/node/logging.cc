@@ -25,12 +25,32 @@ class JsonStringFlag final : public spdlog::custom_flag_formatter {
   std::optional<std::string> text_;
 };
 
+// Writes the first `file_id=N` and `mount_id=N` of the message as JSON members. They are strings, because an id can
+// exceed 2^53.
+class IdMembersFlag final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& record, const std::tm&, spdlog::memory_buf_t& output) override {
+    const std::string_view message(record.payload.data(), record.payload.size());
+    for (const std::string_view name : {"file_id", "mount_id"}) {
+      const size_t position = message.find(fmt::format("{}=", name));
+      if (position == std::string_view::npos) continue;
+      std::string_view digits = message.substr(position + name.size() + 1);
+      digits = digits.substr(0, digits.find_first_not_of("0123456789"));
+      if (!digits.empty()) fmt::format_to(std::back_inserter(output), R"("{}":"{}",)", name, digits);
+    }
+  }
+
+  std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<IdMembersFlag>(); }
+};
+
 }  // namespace
 
 std::unique_ptr<spdlog::formatter> create_log_formatter(std::string node_name) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
-  formatter->add_flag<JsonStringFlag>('N', std::move(node_name)).add_flag<JsonStringFlag>('J');
-  formatter->set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l","node":%N,"thread":%t,"message":%J})");
+  formatter->add_flag<JsonStringFlag>('N', std::move(node_name))
+      .add_flag<JsonStringFlag>('J')
+      .add_flag<IdMembersFlag>('K');
+  formatter->set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l","node":%N,"thread":%t,%K"message":%J})");
   return formatter;
 }
 

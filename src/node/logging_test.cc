@@ -15,6 +15,8 @@ TEST(LoggingTest, ARecordIsOneLineOfJson) {
   EXPECT_EQ(line.find('\n'), line.size() - 1);
   const json::value record = parse_json(line).value();
   EXPECT_EQ(record.at("message").as_string(), message);
+  EXPECT_EQ(record.at("file_id").as_string(), "7");
+  EXPECT_FALSE(record.as_object().contains("mount_id"));
   EXPECT_EQ(record.at("node").as_string(), "buffer-0");
   EXPECT_EQ(record.at("level").as_string(), "warning");
 }

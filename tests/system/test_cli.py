@@ -249,3 +249,21 @@ def test_commands_survive_a_dead_node(cluster, tmp_path):
     assert read_tree(tmp_path / "copy") == read_tree(source)
     cluster.kill("buffer-1", "buffer-2")
     assert cluster.run_fta("ls", "--timeout", "0.2", check=False).returncode == 75
+
+
+def test_empty_list_is_reported(shared_cluster):
+    for command in ("rm", "stage"):
+        assert "contains no path" in shared_cluster.run_fta(command, "--from-file", "-", input="# Comment\n").stderr
+
+
+def test_stage_shows_progress_on_a_terminal(shared_cluster):
+    shared_cluster.write_file("/progress", b"content")
+    shared_cluster.evict(["/progress"])
+    controller, terminal = pty.openpty()
+    with open(controller, "rb", buffering=0) as output, open(terminal, "wb"):
+        with shared_cluster.arm_fault_point("recall.before_read", "pause"):
+            process = subprocess.Popen([BIN_DIRECTORY / "fta", "stage", "--dir", shared_cluster.directory, "/progress"],
+                                       stderr=terminal)
+            line = output.read(1000)
+        assert process.wait(60) == 0
+    assert line.startswith(b"\r") and b"0%" in line

@@ -254,3 +254,14 @@ def test_restart_after_sigkill_of_every_process(cluster):
     cluster.evict(list(unarchived))
     assert cluster.recall(list(unarchived)) == unarchived
     cluster.check_audit()
+
+
+def test_move_during_a_tape_write_keeps_the_file(cluster):
+    content = random.randbytes(MEGABYTE)
+    with cluster.arm_fault_point("archive.before_record", "pause") as fault_point:
+        cluster.write_file("/old", content)
+        fault_point.wait_until_reached()
+        cluster.run_fta("mv", "/old", "/new")
+    cluster.evict(["/new"])
+    assert cluster.recall(["/new"]) == {"/new": content}
+    assert cluster.get("/old").status_code == 404

@@ -1,0 +1,258 @@
+// A backup directory holds chains, `chain-N`. A chain has base backups, `base-N`, and the unbroken WAL from the oldest
+// of them, `wal`. A base backup is complete once it has its manifest, and a chain once it has `wal`.
+#include "cluster/backup.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <boost/algorithm/string.hpp>
+#include <csignal>
+
+#include "catalog/membership.h"
+#include "cluster/host.h"
+#include "cluster/postgresql.h"
+#include "common/clock.h"
+#include "node/logging.h"
+
+namespace fta::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr double kPollIntervalS = 0.2;
+constexpr double kCatalogTimeoutS = 3;
+constexpr double kBaseRetryIntervalS = 60;
+constexpr double kStableStreamS = 5;
+constexpr int kMaxStreamFailureCount = 5;  // In a row on one primary; then the chain cannot be continued.
+constexpr size_t kKeptBaseCount = 2;
+
+// Returns the entries whose names start with `prefix` and which contain `required_name`, in name order.
+std::vector<fs::path> list_entries(const fs::path& directory, std::string_view prefix, const char* required_name = "") {
+  std::vector<fs::path> paths;
+  for (const fs::path& path : fs::directory_iterator(directory)) {
+    if (!path.filename().native().starts_with(prefix)) continue;
+    if (*required_name == '\0' || fs::exists(path / required_name)) paths.push_back(path);
+  }
+  std::sort(paths.begin(), paths.end());
+  return paths;
+}
+
+std::vector<fs::path> list_chains(const fs::path& directory) { return list_entries(directory, "chain-", "wal"); }
+std::vector<fs::path> list_bases(const fs::path& chain) { return list_entries(chain, "base-", "backup_manifest"); }
+
+std::vector<fs::path> list_segments(const fs::path& base) {
+  std::vector<fs::path> paths = list_entries(base / "pg_wal", "0");
+  std::erase_if(paths, [](const fs::path& path) { return path.has_extension(); });
+  FTA_CHECK(!paths.empty());
+  return paths;
+}
+
+// Returns the path of the entry that follows `existing`, after removing what an interrupted attempt left there.
+fs::path prepare_next_entry(const fs::path& directory, std::string_view prefix, const std::vector<fs::path>& existing) {
+  const int index = existing.empty() ? 0 : std::stoi(existing.back().filename().native().substr(prefix.size())) + 1;
+  fs::path path = directory / fmt::format("{}{:08}", prefix, index);
+  fs::remove_all(path);
+  return path;
+}
+
+// Must be used by one thread, with which its children end.
+class BackupNode {
+ public:
+  BackupNode(const ClusterConfig& config, const NodeConfig& node, const Members& members)
+      : config_(config), node_(node), members_(members) {}
+
+  Status advance() {
+    const NodeConfig* primary = nullptr;
+    for (const auto& [name, state] : members_.get_states()) {
+      if (state.is_primary && (primary == nullptr || primary == primary_)) primary = members_.find_node(name);
+    }
+    if (primary == nullptr) return make_error(ErrorCode::unavailable, "the catalog has no primary");
+    if (std::exchange(primary_, primary) != primary) {
+      FTA_TRY(kill_processes({get_own_tag()}));
+      failure_count_ = stream_pid_ = 0;
+    }
+    if (stream_pid_ == 0 || !is_child_running(stream_pid_)) return start_stream();
+    if (get_monotonic_s() > stream_started_at_s_ + kStableStreamS) failure_count_ = 0;
+    return renew_base();
+  }
+
+ private:
+  std::string get_program(const char* name) const { return fs::path(config_.settings.postgresql_bin_directory) / name; }
+
+  std::vector<std::string> make_command(const char* program, std::vector<std::string> arguments) const {
+    std::string parameters = "user=postgres connect_timeout=5";
+    for (const auto& [name, value] : catalog::make_connection_parameters(config_.settings, *primary_)) {
+      parameters += fmt::format(" {}='{}'", name,
+                                boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "\\'"));
+    }
+    arguments.insert(arguments.begin(), {get_program(program), "--no-password", "--dbname", parameters});
+    return arguments;
+  }
+
+  std::vector<std::string> make_base_command(const fs::path& base) const {
+    return make_command("pg_basebackup", {"--no-slot", "--checkpoint=fast", "--pgdata", base});
+  }
+
+  Status start_stream() {
+    if (std::exchange(stream_pid_, 0) != 0) ++failure_count_;
+    // R7: a new or older catalog must not get into the backup.
+    FTA_TRY(catalog::Membership::check_catalog(config_, node_, kCatalogTimeoutS));
+    if (list_chains(node_.data_directory).empty() || failure_count_ >= kMaxStreamFailureCount) FTA_TRY(create_chain());
+    chain_ = list_chains(node_.data_directory).back();
+    const std::string slot_name = get_backup_slot_name(node_);
+    const std::string sql = fmt::format(
+        "SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_name = '{0}';"
+        "SELECT pg_create_physical_replication_slot('{0}') WHERE '{0}' NOT IN (SELECT slot_name FROM "
+        "pg_replication_slots)",
+        slot_name);
+    const double deadline_s = get_monotonic_s() + kCatalogTimeoutS;
+    FTA_TRY(FTA_TRY(connect_as_superuser(members_, *primary_))->execute(sql, {}, [&] {
+      return get_monotonic_s() > deadline_s;
+    }));
+    stream_pid_ = FTA_TRY(start_child(make_command(
+        "pg_receivewal", {"--synchronous", "--no-loop", "--slot", slot_name, "--directory", chain_ / "wal"})));
+    stream_started_at_s_ = get_monotonic_s();
+    spdlog::info("receiving the WAL of {} into {}", primary_->name, chain_.string());
+    return {};
+  }
+
+  // Earlier chains stay until an operator deletes them.
+  Status create_chain() {
+    FTA_TRY(kill_processes({get_own_tag()}));
+    const fs::path chain = prepare_next_entry(node_.data_directory, "chain-", list_chains(node_.data_directory));
+    spdlog::info("starting {} with a base backup of {}", chain.string(), primary_->name);
+    FTA_TRY(create_synced_directories(chain / "wal.new"));
+    const fs::path base = prepare_next_entry(chain, "base-", {});
+    FTA_TRY(run_child(make_base_command(base)));
+    // pg_receivewal starts with the last partial segment that it finds.
+    const fs::path segment = list_segments(base).back();
+    FTA_TRY(replace_file(chain / "wal.new" / (segment.filename().string() + ".partial"), FTA_TRY(read_file(segment))));
+    FTA_TRY(rename_file(chain / "wal.new", chain / "wal"));
+    failure_count_ = 0;
+    return sync_directory(chain);
+  }
+
+  Status renew_base() {
+    if (base_pid_ != 0 && is_child_running(base_pid_)) return {};
+    const std::vector<fs::path> bases = list_bases(chain_);
+    if (bases.empty()) return make_error(ErrorCode::corrupt, "{} has no base backup", chain_.string());
+    if (bases.size() > kKeptBaseCount) {
+      fs::remove(bases[0] / "backup_manifest");
+      fs::remove_all(bases[0]);
+      FTA_TRY(
+          run_child({get_program("pg_archivecleanup"), chain_ / "wal", list_segments(bases[1]).front().filename()}));
+    }
+    const double interval_s = config_.settings.backup_interval_s;
+    const Seconds age = fs::file_time_type::clock::now() - fs::last_write_time(bases.back() / "backup_manifest");
+    if (std::abs(age.count()) < interval_s) {
+      base_pid_ = 0;
+      return {};
+    }
+    if (base_pid_ != 0 && get_monotonic_s() < base_started_at_s_ + std::min(interval_s, kBaseRetryIntervalS)) {
+      return make_error(ErrorCode::unavailable, "the base backup has failed");
+    }
+    base_pid_ = FTA_TRY(start_child(make_base_command(prepare_next_entry(chain_, "base-", bases))));
+    base_started_at_s_ = get_monotonic_s();
+    return {};
+  }
+
+  const ClusterConfig& config_;
+  const NodeConfig& node_;
+  const Members& members_;
+  const NodeConfig* primary_ = nullptr;
+  fs::path chain_;
+  pid_t stream_pid_ = 0;
+  pid_t base_pid_ = 0;
+  double stream_started_at_s_ = 0;
+  double base_started_at_s_ = 0;
+  int failure_count_ = 0;
+};
+
+// Two copies of a segment are zero-padded prefixes of the same bytes, so the longer prefix wins.
+Status merge_wal_file(const fs::path& source, const fs::path& wal_directory) {
+  const fs::path destination = wal_directory / (source.extension() == ".partial" ? source.stem() : source.filename());
+  const std::string content = FTA_TRY(read_file(source));
+  const auto get_length = [](const std::string& bytes) { return bytes.find_last_not_of('\0') + 1; };
+  const size_t existing_length = fs::exists(destination) ? get_length(FTA_TRY(read_file(destination))) : 0;
+  return get_length(content) > existing_length ? replace_file(destination, content) : Status();
+}
+
+}  // namespace
+
+std::string get_backup_slot_name(const NodeConfig& node) {
+  std::string name = "fta_backup_" + node.name;
+  std::replace_if(name.begin(), name.end(), boost::is_any_of("-."), '_');
+  return name;
+}
+
+Status run_backup_node(const fs::path& config_path, const std::string& name) {
+  const ClusterConfig config = FTA_TRY(load_cluster_config(config_path));
+  FTA_TRY(node::configure_logging(name, config.settings.log_level));
+  const Members members(config, FTA_TRY(read_secrets(config.secrets_directory)));
+  const auto node = std::ranges::find(members.backup_nodes(), name, &NodeConfig::name);
+  if (node == members.backup_nodes().end()) return make_error(ErrorCode::not_found, "no backup node is named {}", name);
+  ::umask(077);
+  ::signal(SIGPIPE, SIG_IGN);
+  ::setenv("PGPASSWORD", members.secrets().superuser_password.c_str(), 1);
+  get_own_tag();
+
+  // As a member, the node appears in `fta status`, and records the catalog position for check_catalog. Joining waits
+  // for a backup, so it needs its own thread.
+  std::mutex mutex;
+  std::string alarm;
+  std::unique_ptr<catalog::Membership> membership;
+  const std::jthread join_thread([&] {
+    auto joined = catalog::Membership::join(config, *node);
+    if (!joined) {
+      spdlog::critical("{}", joined.error().message);
+      std::_Exit(EXIT_FAILURE);
+    }
+    membership = std::move(*joined);
+    membership->set_reporter([&](catalog::NodeReport& report) {
+      const std::lock_guard lock(mutex);
+      if (!alarm.empty()) report.alarms.push_back(alarm);
+    });
+  });
+  for (BackupNode backup(config, *node, members);; sleep_for(kPollIntervalS)) {
+    std::string message;
+    try {
+      if (const Status status = backup.advance(); !status) message = status.error().message;
+    } catch (const fs::filesystem_error& error) {
+      message = error.what();
+    }
+    const std::lock_guard lock(mutex);
+    if (std::exchange(alarm, message) != message && !message.empty()) spdlog::warn("{}", message);
+  }
+}
+
+Status restore_catalog(const fs::path& directory, const std::string& name, const fs::path& backup_directory) {
+  const File lock = FTA_TRY(Host::lock(directory));
+  Host host = FTA_TRY(Host::open(directory));
+  const NodeStatus& node = *FTA_TRY(host.find_node(name));
+  if (node.role != Role::catalog || node.pid != 0) {
+    return make_error(ErrorCode::invalid_argument, "{} must be a catalog member that is down", name);
+  }
+  const fs::path destination = fs::path(node.data_directory) / Postgresql::kDataDirectory;
+  if (fs::exists(destination)) {
+    return make_error(ErrorCode::already_exists, "{} exists; move it away first", destination.string());
+  }
+  const std::vector<fs::path> chains = list_chains(backup_directory);
+  const fs::path chain = chains.empty() ? backup_directory : chains.back();
+  const std::vector<fs::path> bases = list_bases(chain);
+  if (bases.empty()) return make_error(ErrorCode::not_found, "{} has no complete base backup", chain.string());
+
+  const fs::path programs = host.config().settings.postgresql_bin_directory;
+  const fs::path staging = destination.string() + ".new";
+  FTA_TRY(create_synced_directories(node.data_directory));
+  fs::remove_all(staging);
+  fs::copy(bases.back(), staging, fs::copy_options::recursive);
+  FTA_TRY(run_child({programs / "pg_verifybackup", "--quiet", staging}));
+  for (const fs::path& path : list_entries(chain / "wal", "0")) FTA_TRY(merge_wal_file(path, staging / "pg_wal"));
+  FTA_TRY(run_child({FTA_TRY(find_program("sync")), "--file-system", staging}));
+  FTA_TRY(remove_file(fs::path(node.data_directory) / Postgresql::kChangeMarker));
+  FTA_TRY(rename_file(staging, destination));
+  fmt::print("Restored {} from {}. It replays the WAL when it starts.\n", name, bases.back().string());
+  return sync_directory(node.data_directory);
+}
+
+}  // namespace fta::cluster

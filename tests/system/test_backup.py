@@ -1,0 +1,133 @@
+"""The catalog's backup, its restore, and the end of a halt."""
+
+import itertools
+import os
+import pathlib
+import shutil
+import threading
+
+import pytest
+import requests
+
+from harness import wait_until
+
+MEMBERS = [f"catalog-{index}" for index in range(3)]
+
+
+class Workload:
+    """Writes files and deletes every third one, and records what was acknowledged."""
+
+    def __init__(self, cluster):
+        self.cluster, self.contents, self.deleted_paths = cluster, {}, []
+        self.stop_event = threading.Event()
+        self.threads = [threading.Thread(target=self.run_client, args=[index], daemon=True) for index in range(3)]
+        for thread in self.threads:
+            thread.start()
+
+    def run_client(self, client_index):
+        for index in itertools.takewhile(lambda _: not self.stop_event.wait(0.02), itertools.count()):
+            path, content = f"/client-{client_index}/{index}", os.urandom(2000)
+            try:
+                if self.cluster.put(path, content, endpoint=client_index).status_code != 201:
+                    continue
+                if index % 3:
+                    self.contents[path] = content
+                elif self.cluster.delete(path, endpoint=client_index).status_code == 204:
+                    self.deleted_paths.append(path)
+            except requests.RequestException:
+                pass  # Either outcome is correct.
+
+    def wait_for_progress(self):
+        expected_count = len(self.deleted_paths) + 10
+        wait_until(lambda: len(self.deleted_paths) >= expected_count, description="acknowledged deletes")
+
+
+def destroy_catalog(cluster):
+    for name in MEMBERS:
+        cluster.kill(name)
+        shutil.rmtree(cluster.get_data_directory(name))
+
+
+def restore_catalog(cluster, backup_directory):
+    cluster.run_fta("cluster", "restore-catalog", "catalog-1", "--from", backup_directory)
+
+
+@pytest.mark.settings(backup_nodes=1, backup_interval_s=8)
+def test_restore_after_the_loss_of_all_members_keeps_every_acknowledged_change(cluster):
+    backup_directory = cluster.get_data_directory("backup-0")
+    workload = Workload(cluster)
+    try:
+        workload.wait_for_progress()
+        wait_until(lambda: list(backup_directory.glob("chain-*/base-*1/backup_manifest")), description="a second base")
+        cluster.kill(cluster.wait_for_leader("catalog"))
+        workload.wait_for_progress()
+        # The backup is behind the catalog when the members are lost.
+        cluster.pause("backup-0")
+        with pytest.raises(requests.Timeout):
+            cluster.put("/unacknowledged", b"content", timeout=2)
+        cluster.kill("backup-0")
+        destroy_catalog(cluster)
+        restore_catalog(cluster, backup_directory)
+        cluster.up()
+        workload.wait_for_progress()
+    finally:
+        workload.stop_event.set()
+    for thread in workload.threads:
+        thread.join()
+    assert {path: cluster.read_file(path) for path in workload.contents} == workload.contents
+    assert {cluster.get(path).status_code for path in workload.deleted_paths} == {404}
+    cluster.wait_until_archived(list(workload.contents))
+    cluster.check_audit()
+
+
+@pytest.mark.settings(backup_nodes=2)
+def test_backup_node_that_cannot_continue_its_wal_starts_a_new_chain(cluster):
+    backup_directory = cluster.get_data_directory("backup-1")
+    wait_until(lambda: list(backup_directory.glob("chain-*/wal")), description="the first chain")
+    cluster.kill("backup-1")
+    cluster.write_file("/absent", b"absent")
+    segment = max(backup_directory.glob("chain-*/wal/*.partial"))
+    segment.rename(segment.with_name(segment.name[:8] + "0000000100000000.partial"))  # No server has this segment.
+    cluster.start("backup-1")
+    cluster.kill("backup-0")
+    cluster.write_file("/present", b"present")
+    assert len(list(backup_directory.glob("chain-*/wal"))) == 2
+    cluster.kill("backup-1")
+    destroy_catalog(cluster)
+    restore_catalog(cluster, backup_directory)
+    cluster.up()
+    assert [cluster.read_file("/absent"), cluster.read_file("/present")] == [b"absent", b"present"]
+
+
+@pytest.mark.settings(backup_nodes=1)
+def test_older_backup_halts_until_it_is_accepted(cluster, tmp_path):
+    content = os.urandom(50_000)
+    cluster.write_file("/before", b"before")
+    cluster.evict(["/before"])
+    cluster.down()
+    shutil.copytree(cluster.get_data_directory("backup-0"), tmp_path / "older")
+    cluster.up().write_file("/after", content)
+    cluster.wait_until_archived(["/after"])
+    [[lost_incarnation]] = cluster.query_catalog("SELECT max(incarnation) FROM public.incarnations")
+    assert "down" in cluster.run_fta("cluster", "restore-catalog", "catalog-1", "--from", tmp_path, check=False).stderr
+    cluster.down()
+    destroy_catalog(cluster)
+    restore_catalog(cluster, tmp_path / "older")
+
+    for _ in range(2):
+        cluster.up("--catalog-only")
+        assert "older than" in cluster.run_fta("cluster", "up", check=False).stderr
+        assert "older than" in cluster.run_fta("cluster", "clear-halt").stdout
+    cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog", "--dry-run")
+    assert not list(cluster.directory.glob("*/unrecorded"))
+    report = cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog").stdout
+    kept_paths = [path for path in cluster.directory.glob("*/unrecorded/*/*") if content[:100] in path.read_bytes()]
+    assert sum(path.suffix == ".tape" for path in kept_paths) == 2 and len(kept_paths) > 2
+    assert all(pathlib.Path(path).name in report for path in kept_paths)
+
+    cluster.up().write_file("/new", b"new")
+    assert cluster.query_catalog("SELECT min(incarnation) FROM public.nodes")[0][0] > lost_incarnation
+    assert cluster.get("/after").status_code == 404
+    cluster.evict(["/new"])
+    assert cluster.recall(["/before", "/new"]) == {"/before": b"before", "/new": b"new"}
+    cluster.check_audit()
