@@ -4,7 +4,9 @@
 #include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/text_serializer.h>
-#include <sys/resource.h>
+
+#include <cmath>
+#include <fstream>
 
 namespace fta::node {
 namespace {
@@ -30,6 +32,15 @@ auto create_request_observer(prometheus::Registry& registry) {
   };
 }
 
+// Returns NaN without /proc. getrusage would include the launcher's memory, because its maximum survives exec.
+double read_peak_resident_bytes() {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word;) {
+    if (double kibibytes = 0; word == "VmHWM:" && status >> kibibytes) return 1024 * kibibytes;
+  }
+  return NAN;
+}
+
 void add_monitoring_routes(const NodeContext& context) {
   for (const char* method : {"GET", "HEAD"}) {
     context.router.add_route(method, "/healthz", [](http::Exchange& exchange) {
@@ -43,9 +54,7 @@ void add_monitoring_routes(const NodeContext& context) {
                                        .Add({});
   context.add_route("GET", "/metrics", auth::Permission::authenticated,
                     [&metrics = context.metrics, &peak_memory](http::Exchange& exchange, const auth::Principal&) {
-                      rusage usage{};
-                      FTA_CHECK(::getrusage(RUSAGE_SELF, &usage) == 0);
-                      peak_memory.Set(1024.0 * static_cast<double>(usage.ru_maxrss));
+                      peak_memory.Set(read_peak_resident_bytes());
                       return exchange.respond({200,
                                                {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
                                                prometheus::TextSerializer().Serialize(metrics.Collect())});
