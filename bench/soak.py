@@ -211,6 +211,9 @@ def main() -> None:
         try:
             failures = check_samples(run_load(cluster, arguments))
             print(cluster.run_fta("audit", "--deep"), end="")
+        except RuntimeError:
+            print(cluster.run_fta("status"), cluster.run_fta("tape", "ls"), sep="")
+            raise
         finally:
             cluster.run_fta("cluster", "down")
     if failures:

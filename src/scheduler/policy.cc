@@ -99,6 +99,12 @@ catalog::ApplyDecisions Policy::decide(const ClusterState& state) {
     add_baseline_demands(state, *decisions.blocked_users, demands);
   }
   add_maintenance_demands(state, plan_, demands);
+  // `state` does not yet hold back the space of the repacks that start in this tick.
+  for (const TapeId tape_id : decisions.repack_tape_ids) {
+    std::erase_if(demands, [pool_id = state.find_tape(tape_id)->pool_id](const Demand& demand) {
+      return demand.kind == MountKind::write && !demand.is_repack && !demand.is_running && demand.pool_id == pool_id;
+    });
+  }
 
   const Assignment assignment = assign_drives(state, demands);
   decisions.mounts = assignment.mounts;

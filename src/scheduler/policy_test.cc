@@ -203,6 +203,34 @@ TEST_F(PolicyTest, StartsNoMoreRepacksThanTheFreeSpaceHolds) {
   EXPECT_THAT(decide().repack_tape_ids, SizeIs(1));
 }
 
+TEST_F(PolicyTest, DoesNotCountTheTapesOfIngestMountsAsRepackSpace) {
+  add_drives(16);
+  for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);
+  add_scratch_tapes(1);
+  for (size_t index = 0; index < 2; ++index) add_mount(index, MountKind::write, add_scratch_tapes(1).tape_id, 1);
+  EXPECT_THAT(decide().repack_tape_ids, SizeIs(1));
+}
+
+TEST_F(PolicyTest, CountsFramingAsRepackSpace) {
+  add_drives(16);
+  for (int index = 0; index < 10; ++index) {
+    catalog::TapeInfo& tape = add_written_tape();
+    tape.live_bytes /= 2;
+    delete_bytes(tape, 0.2, settings.reclaim_deadline_s);
+  }
+  add_scratch_tapes(3);
+  EXPECT_THAT(decide().repack_tape_ids, SizeIs(2));
+}
+
+TEST_F(PolicyTest, StartsNoIngestMountOnTheSpaceOfNewRepacks) {
+  add_drives(16);
+  for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);
+  add_scratch_tapes(4);
+  add_queue(QueueKind::archive, 1, "", 500);
+  EXPECT_THAT(decide().repack_tape_ids, SizeIs(4));
+  EXPECT_THAT(decide_tapes(MountKind::write), IsEmpty());
+}
+
 TEST_F(PolicyTest, StopsAWriteBeforeItsTapeIsTooLongToRepack) {
   add_drives(1);
   add_scratch_tapes(10);

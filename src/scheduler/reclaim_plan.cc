@@ -35,6 +35,19 @@ double get_dead_ratio(const TapeState& tape) {
   return 1.0 * tape.dead_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
 }
 
+// The tape space that the live files need, with their share of the framing.
+int64_t get_live_length(const TapeState& tape) {
+  const double live_ratio = 1.0 * tape.live_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
+  return std::max<int64_t>(tape.live_bytes, live_ratio * tape.end_position);
+}
+
+// The space that a repack can count on. An ingest mount can fill its tape.
+int64_t get_repack_target_bytes(const TapeState& tape) {
+  const bool has_ingest =
+      tape.has_mount() && tape.drive->mount->kind == MountKind::write && !tape.drive->mount->is_repack;
+  return tape.is_appendable() && !has_ingest ? tape.get_free_bytes() : 0;
+}
+
 double get_live_s(const ClusterState& state, const TapeState& tape) {
   return state.model.get_transfer_s(tape.live_bytes, tape.live_file_count);
 }
@@ -113,11 +126,13 @@ class RepackStarter {
         last_tape_ != nullptr && last_tape_->pool_id != tape.pool_id && last_tape_->live_bytes == tape.live_bytes;
     const int drive_count = state_.count_usable_drives(state_.pools.at(tape.pool_id));
     if (!is_twin && space.repacking_count >= drive_multiple * drive_count) return;
-    // Repacks that together outgrow the free space would all stall unfinished.
-    const int64_t own_free_bytes = tape.is_appendable() ? tape.get_free_bytes() : 0;
-    if (space.repacking_bytes + tape.live_bytes > space.free_bytes - own_free_bytes) return;
+    // Repacks that together outgrow the free space would all stall unfinished, for good. The margin is for
+    // the unused ends of the target tapes.
+    const int64_t own_free_bytes = get_repack_target_bytes(tape);
+    const int64_t margin_bytes = space.repacking_bytes > 0 ? space.max_capacity_bytes : 0;
+    if (space.repacking_bytes + get_live_length(tape) + margin_bytes > space.free_bytes - own_free_bytes) return;
     space.free_bytes -= own_free_bytes;
-    space.repacking_bytes += tape.live_bytes;
+    space.repacking_bytes += get_live_length(tape);
     ++space.repacking_count;
     last_tape_ = &tape;
     started_ids_.insert(tape.tape_id);
@@ -188,10 +203,10 @@ PoolSpace measure_pool_space(const PoolState& pool) {
     space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
     if (tape->is_repacking && !tape->is_disabled) {
       ++space.repacking_count;
-      space.repacking_bytes += tape->live_bytes;
+      space.repacking_bytes += get_live_length(*tape);
     }
     if (!tape->is_appendable()) continue;
-    space.free_bytes += tape->get_free_bytes();
+    space.free_bytes += get_repack_target_bytes(*tape);
     space.scratch_count += tape->is_scratch && !(tape->has_mount() && tape->drive->mount->kind == MountKind::write);
   }
   const int64_t needed_count =

@@ -10,8 +10,8 @@ struct PoolSpace {
   int spare_count = 0;    // How many scratch tapes only repack may take.
   int repacking_count = 0;
   int64_t max_capacity_bytes = 0;
-  int64_t free_bytes = 0;
-  int64_t repacking_bytes = 0;  // Live bytes that are still to be rewritten.
+  int64_t free_bytes = 0;       // Without the tapes that have an ingest mount.
+  int64_t repacking_bytes = 0;  // The tape space that the running repacks still need.
 };
 
 PoolSpace measure_pool_space(const PoolState& pool);
