@@ -68,3 +68,4 @@ trials counted one failed request. The cause was inferred, not traced: without t
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | On tapes that are 80% live, all tape writes stop after 15 minutes, the buffer fills and every PUT gets 507 | Inferred from the code; see [soak.md](soak.md). Repacks were admitted against space that ingest mounts then filled, and by payload without framing. Several half-finished repacks then held no target, and ingest waited for them | Admission leaves out tapes with an ingest mount, counts framing, and keeps one tape of margin for concurrent repacks. No ingest mount starts in the tick that starts a repack | `DoesNotCountTheTapesOfIngestMountsAsRepackSpace`, `CountsFramingAsRepackSpace`, `StartsNoIngestMountOnTheSpaceOfNewRepacks` |
+| Requests fail with 500 while a program with other SQL functions starts, as in an upgrade. Found by accident, when a mutation test mixed two builds | A running statement loses the functions that the new program drops, and that internal error was not retried | It is retried | `test_requests_survive_the_replacement_of_the_functions` |

@@ -22,6 +22,12 @@ bool is_transient(const std::string& sql_state) {
          std::string_view("08 25 40 53 55 57 58").find(sql_state.substr(0, 2)) != std::string::npos;
 }
 
+// The internal errors of a statement during which another version replaced the schema `fta`. It has rolled back.
+bool has_lost_schema(const std::string& sql_state, const std::string& message) {
+  return sql_state == "XX000" &&
+         (message.starts_with("cache lookup failed") || message.starts_with("could not open relation with OID"));
+}
+
 }  // namespace
 
 std::map<std::string, std::string> make_connection_parameters(const Settings& settings, const NodeConfig& member) {
@@ -109,7 +115,9 @@ Result<std::string> Connection::execute(const std::string& sql, const std::vecto
     if (PQresultStatus(result.get()) == PGRES_FATAL_ERROR) {
       const std::string sql_state = get_field(result.get(), PG_DIAG_SQLSTATE);
       has_primary_ = !sql_state.starts_with("25") && !sql_state.starts_with("57");
-      outcome = make_error(is_transient(sql_state) ? ErrorCode::unavailable : ErrorCode::internal, "{}",
+      const bool can_repeat =
+          is_transient(sql_state) || has_lost_schema(sql_state, get_field(result.get(), PG_DIAG_MESSAGE_PRIMARY));
+      outcome = make_error(can_repeat ? ErrorCode::unavailable : ErrorCode::internal, "{}",
                            boost::trim_copy(std::string(PQresultErrorMessage(result.get()))));
     } else if (outcome && PQntuples(result.get()) > 0) {
       outcome->assign(PQgetvalue(result.get(), 0, column_index), PQgetlength(result.get(), 0, column_index));

@@ -490,3 +490,21 @@ def test_catalog_from_an_older_backup_halts_the_nodes_and_destroys_nothing(clust
     assert cluster.query_catalog("SELECT halt_reason FROM public.cluster")[0][0]
     assert cluster.run_fta("cluster", "up", check=False).returncode != 0
     assert list_stored_files(cluster) == stored_files
+
+
+def test_requests_survive_the_replacement_of_the_functions(cluster):
+    """As in an upgrade, where each starting program installs its own."""
+    def replace_functions():
+        for _ in range(8):
+            cluster.query_catalog("UPDATE public.schema_version SET functions_crc32c = 0")
+            cluster.kill("scheduler-1")
+            cluster.up()
+
+    def read_until_done():
+        while not replacement.done():
+            assert cluster.read_file("/f") == b"content" and cluster.get_locality("/f")
+    cluster.write_file("/f", b"content")
+    with ThreadPoolExecutor() as executor:
+        replacement = executor.submit(replace_functions)
+        for task in [executor.submit(read_until_done) for _ in range(4)] + [replacement]:
+            task.result()
