@@ -2,6 +2,7 @@
 """Measures the longest wait of a continuous writer when a catalog member is killed or paused, on a local cluster."""
 
 import argparse
+import base64
 import json
 import pathlib
 import subprocess
@@ -40,7 +41,10 @@ def main() -> int:
             time.sleep(4)  # Lets Patroni name the synchronous standby.
             status = json.loads(run_cluster_command("status", "--json"))
             primary = next(node for node in status["nodes"] if node["role"] == "catalog" and node["is_leader"])
-            with urllib.request.urlopen(primary["url"] + "/cluster", timeout=5) as response:
+            password = json.loads(next(pathlib.Path(directory).rglob("secrets.json")).read_text())["patroni_password"]
+            headers = {"Authorization": "Basic " + base64.b64encode(f"patroni:{password}".encode()).decode()}
+            request = urllib.request.Request(primary["url"] + "/cluster", headers=headers)
+            with urllib.request.urlopen(request, timeout=5) as response:
                 names_by_role = {member["role"]: member["name"] for member in json.load(response)["members"]}
             with ThreadPoolExecutor() as executor:
                 longest_s = executor.submit(measure_longest_put_s, status, 3)

@@ -1,13 +1,14 @@
 """Runs Patroni with one rule added: a primary that has lost the leader key never gets it back without a promotion.
 
 Patroni 3.0.2 breaks that rule in two ways, and then rewinds the real primary, with its acknowledged commits. See
-journal/catalog-failover.md. Three more changes shorten outages. The supervisor embeds this file.
+journal/catalog-failover.md. Each other replacement states its reason. The supervisor embeds this file.
 """
 
 import os
 from typing import Any
 
 from patroni.__main__ import main
+from patroni.api import RestApiHandler
 from patroni.dcs import catch_return_false_exception
 from patroni.dcs.etcd3 import Etcd3
 from patroni.ha import Ha, _MemberStatus
@@ -16,6 +17,7 @@ from patroni.postgresql.postmaster import PostmasterProcess
 original_is_healthiest_node = Ha.is_healthiest_node
 original_fetch_node_status = Ha.fetch_node_status
 original_handle_dcs_error = Ha._handle_dcs_error
+original_parse_request = RestApiHandler.parse_request
 
 
 def renew_leader_key(etcd: Any) -> bool:
@@ -53,12 +55,18 @@ def is_postmaster_process(process: Any) -> bool:
         return False
 
 
+def parse_request(handler: Any) -> bool:
+    """Requires the password for every request. The original answers reads without it."""
+    return bool(original_parse_request(handler) and handler.server.check_access(handler))
+
+
 assert hasattr(Etcd3, "_update_leader"), "unsupported Patroni version"
 Etcd3._update_leader = catch_return_false_exception(renew_leader_key)
 Ha.is_healthiest_node = is_healthiest_node
 Ha.fetch_node_status = fetch_node_status
 Ha._handle_dcs_error = handle_dcs_error
 PostmasterProcess._is_postmaster_process = is_postmaster_process
+RestApiHandler.parse_request = parse_request
 
 if __name__ == "__main__":
     main()

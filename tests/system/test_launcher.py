@@ -1,6 +1,7 @@
 """`fta cluster`: local clusters, inventories, and their failures."""
 
 import contextlib
+import json
 import os
 import pathlib
 import pwd
@@ -69,6 +70,11 @@ def test_catalog_services_require_their_passwords(cluster):
     for offset, path, status in [(1, "/reload", 401), (2, "/v3/kv/range", 400), (4, "/force", 401)]:
         response = cluster.request("POST", path, f"http://127.0.0.1:{port + offset}", token="", json={"key": "YQ=="})
         assert response.status_code == status, response.text
+    patroni_url = f"http://127.0.0.1:{port + 1}"
+    assert cluster.get("/cluster", endpoint=patroni_url, token="").status_code == 401
+    (secrets_path,) = cluster.directory.rglob("secrets.json")
+    credentials = ("patroni", json.loads(secrets_path.read_text())["patroni_password"])
+    assert len(cluster.get("/cluster", endpoint=patroni_url, token="", auth=credentials).json()["members"]) == 3
 
 
 def test_signals_reach_every_process_of_a_catalog_member(cluster):
