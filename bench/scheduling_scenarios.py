@@ -2,7 +2,7 @@
 """Write traces that stress the scheduling policy in ways that lab_day.py does not.
 
 Usage: scheduling_scenarios.py OUTPUT_DIRECTORY [--seed N] [SCENARIO...]. Run each with `fta-bench simulate`.
-Times and sizes are scaled like lab_day.py's, except in `month`.
+Times and sizes are scaled like lab_day.py's, except in `month` and `small_month`.
 """
 
 import argparse
@@ -17,9 +17,8 @@ SCALED_CLUSTER = {
     "mount_s": 3, "unmount_s": 5, "full_locate_s": 10, "flush_s": 0.3, "tape_copies": 2, "reclaim_deadline_s": 777_600,
 }
 LTO9_CLUSTER = {
-    "buffer_capacity_bytes": 50 * 10**12, "tapes": 1000, "tape_capacity_bytes": 18 * 10**12,
-    "preload_capacity_bytes": 18 * 10**12, "drive_rate_bytes_per_s": 400 * 10**6, "mount_s": 30, "unmount_s": 50,
-    "full_locate_s": 100, "flush_s": 3, "reclaim_deadline_s": 14 * 86_400,
+    "tape_capacity_bytes": 18 * 10**12, "preload_capacity_bytes": 18 * 10**12, "drive_rate_bytes_per_s": 400 * 10**6,
+    "mount_s": 30, "unmount_s": 50, "full_locate_s": 100, "flush_s": 3, "reclaim_deadline_s": 90 * 86_400,
 }
 
 
@@ -131,17 +130,37 @@ def build_many_queues(scenario: Scenario) -> None:
     scenario.add_operation(0, "recall", "campaign", paths=scenario.add_preloads(10_000, 5))
 
 
-def build_month(scenario: Scenario) -> None:
-    """Real sizes and LTO-9 timings, with a tenth of the lab's drives, buffer and load. Use --tick-cycles 0.03."""
-    scenario.cluster.update(LTO9_CLUSTER)
+def add_month(scenario: Scenario, scale: float) -> None:
+    """Real sizes and LTO-9 timings, at `scale` times the lab's drives, buffer and load."""
+    drive_count, campaign_file_count, day_s = int(400 * scale), int(5_000_000 * scale), 86_400
+    scenario.cluster.update(LTO9_CLUSTER, drives=drive_count, tapes=int(14_000 * scale),
+                            buffer_capacity_bytes=int(500 * 10**12 * scale))
     scenario.size_range = (2 * 10**9, 10 * 10**9)
-    day_s, paths = 86_400, scenario.add_preloads(200, 2900)
-    scenario.add_ingest(0.167, 30 * day_s)
-    scenario.add_analysts(paths, 0.008, 30 * day_s)
-    scenario.add_operation(2 * day_s, "recall", "campaign", paths=paths[:100_000])
-    scenario.add_operation(5 * day_s, "delete", "prod", paths=scenario.random.sample(paths[300_000:], 50_000))
-    scenario.add_operation(25 * day_s, "set_drives_up", "operator", count=2)
-    scenario.add_operation(25.33 * day_s, "set_drives_up", "operator", count=40)
+    paths = scenario.add_preloads(int(3500 * scale), 2900)
+    scenario.add_ingest(1.67 * scale, 30 * day_s)
+    scenario.add_analysts(paths, 0.08 * scale, 30 * day_s)
+    scenario.add_operation(2 * day_s, "recall", "campaign", paths=paths[:campaign_file_count])
+    # Half of every old tape, so each of them needs a repack.
+    scenario.add_operation(10 * day_s, "delete", "prod", paths=scenario.random.sample(paths, campaign_file_count))
+    scenario.add_operation(25 * day_s, "set_drives_up", "operator", count=drive_count // 20)
+    scenario.add_operation(25 * day_s + 8 * 3600, "set_drives_up", "operator", count=drive_count)
+
+
+def build_month(scenario: Scenario) -> None:
+    """Use --tick-cycles 0.1 --await-reclaim. The trace takes 1.3 GB."""
+    add_month(scenario, 1)
+
+
+def build_small_month(scenario: Scenario) -> None:
+    add_month(scenario, 0.1)
+
+
+def build_mixed_sizes(scenario: Scenario) -> None:
+    """Files of under 2 kB among files that take a drive half a mount cycle."""
+    scenario.add_analysts(scenario.add_preloads(1000), 0.3, 1000)
+    for time_s in scenario.draw_times(20, 1000):
+        size = scenario.random.randint(1, 2000) if scenario.random.random() < 0.97 else 360_000
+        scenario.add_operation(time_s, "put", "daq", path=f"/raw/run{time_s // 50:.0f}/f{time_s}", size=size)
 
 
 BUILDERS: dict[str, Callable[[Scenario], None]] = {

@@ -83,7 +83,7 @@ Load 1 with a deadline of 600 took 603 s on the real cluster (simulated: 494), w
 at its buffer share, because each rewrite waited over a cycle for a write mount. Sizing repack writes for a quarter cycle
 alone gave 473/647/493 at load 1 (from 494/541/456) and 496/477/491 at load 2 (from 524/505/550). Also counting 1.6
 instead of 1.2 times a tape's length, so that long tapes start sooner, gave 475/546/477 and 493/484/526, for half as many
-mounts again at load 1. This has not been run on the real cluster yet.
+mounts again at load 1. On the real cluster load 1 then took 498 s.
 
 ## Against the baselines
 
@@ -93,11 +93,59 @@ On `lab_day.py` it then equals `adaptive` in archive and interactive p99 at load
 the campaign gate at loads 4 to 5, because recalls of new files wait for write mounts that never end. `fifo` sustains 4.5.
 The large differences are under a saturating campaign or a greedy user; docs/scheduling.md has the table.
 
-`adaptive` is worse in `drain_outage`: it keeps serving analysts while ingest lacks drives (p99 211/178/194 against
-`cta`'s 372/384/382), and the buffer then refuses 38/216/256 of 6,000 puts against 0/1/0.
+## Refused puts
+
+`adaptive` was worse than `cta` in `drain_outage`: a recall's priority grows with its wait, and a factor of at most 3 on
+ingest's target and share did not outweigh it. The factor now has a quadratic term above half fill.
+
+| Largest factor | Refused puts of 6,000 | Interactive p99 |
+|---|---|---|
+| 3 | 38/216/256 | 211/178/194 |
+| 13 (chosen) | 0/0/0 | 270/297/300 |
+| 43 | 0/0/0 | 295/309/325 |
+| `cta` | 0/1/0 | 372/384/382 |
+
+It is no guarantee: a user with no drive still gets a turn. With ingest at 63% of 8 drives and a buffer of one minute of
+ingest, refusals fell from 1,080 to 27 of 3,000, and not to zero.
+
+Two early real runs, with faults and with the 600 s deadline, refused 4 to 35 puts. The suspects were the ledger's floors,
+placement by stale reports, a dead node's share and repack's space. No later run has refused one, including those at 4.5
+and 2 times that load. Those two runs were made while the machine's disk filled up, which is the likely cause, but that was
+not reproduced. The simulator had its own floors (50/5/5% against the real 60/7/3%), and now reads the settings.
+
+## Beyond load 5
+
+Near saturation the interactive gate fails first, while archive waits have slack. `interactive_wait_cycles` 1.4 instead
+of 2.2 moves that slack, and changes the other scenarios' interactive p99 by at most a few seconds or lowers it.
+
+| Load 5.25 | Archive p99 | Interactive p99 | Campaign p99 |
+|---|---|---|---|
+| 2.2 cycles | 22/24/24 | 44/49/51 | 107/113/120 |
+| 1.4 cycles (chosen) | 24/24/25 | 43/41/45 | 111/113/136 |
+| 1.3, with `ingest_wait_cycles` 0.9 | 28/25/26 | 42/43/44 | 108/119/155 |
+
+At 5.5 no trade passes. The one that meets the interactive gate (1.2 cycles, ingest 1.1, bulk 9) gives 28/32/33, 41/43/45
+and 153/178/192. A `loaded_tape_factor` of 1.9 saves 2 to 5% of the mounts and improves no wait.
+
+## Dataset placement
+
+Tried in the simulator's claim only. "Wait" means that a mount whose dataset has no job takes another dataset's job only
+once that job is 8 s old, and that a new mount prefers the dataset of its tape's last file.
+
+| Claim rule | `placed_datasets`: read mounts | Campaign p99 | Load 5: interactive p99 | Campaign p99 |
+|---|---|---|---|---|
+| Current | 292/290/304 | 50/44/45 | 37/39/39 | 87/84/80 |
+| `max_bypass_s` 14 instead of 8 | 291/295/307 | 45/42/44 | 37/38/40 | 87/88/88 |
+| Wait, and linger 5 s | 246/224/247 | 68/77/74 | 40/43/43 | 102/102/103 |
+| Wait, linger 9 s, never leave a dataset that has jobs | 180/200/181 | 78/75/75 | 42/42/43 | 99/101/100 |
+
+None is used. The best saves a third of the mounts, short of the target of half, and it idles drives, which costs most of
+the margin at load 5. A dataset on fewer tapes is also read by fewer drives, so its recall takes over half as long again.
+The archive gate sets a floor: at load 5 the largest detector delivers an average dataset in 6 s, and writing its 330
+drive-seconds within 30 s takes about 10 tapes.
 
 ## Not tried yet
 
 - Reading the rest of a popular dataset while its tape is loaded. Requests follow a Zipf law, and a further file costs
   1.5 s against about 20 s for a mount.
-- Claims that avoid a dataset which other mounts are writing, until its jobs are old.
+- Assigning datasets to write mounts in the leader, which would need no idle drives.

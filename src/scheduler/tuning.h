@@ -9,7 +9,7 @@ namespace fta::scheduler {
 
 struct Tuning {
   // The waits at which each class reaches priority 1.
-  double interactive_wait_cycles = 2.2;
+  double interactive_wait_cycles = 1.4;
   double bulk_wait_cycles = 7.5;
   double ingest_wait_cycles = 0.8;
 

@@ -12,11 +12,13 @@ bool has_room(const TapeState& tape, int64_t file_bytes) {
   return tape.get_free_bytes() >= file_bytes + file_bytes / 1000 + 1000;
 }
 
-// From 1 for a buffer that is under half full of unarchived data, to 3 for one that refuses writes.
+// From 1 for a buffer that is under half full of unarchived data, to 13 for one that refuses writes.
+// Priorities of recalls grow with their wait, so a smaller factor lets them keep drives until writes are refused.
 double get_fill_factor(const BufferState& buffer) {
   const double fill =
       1.0 * buffer.ingest_bytes / std::max<int64_t>(1, buffer.ingest_bytes + buffer.ingest_available_bytes);
-  return std::max(1.0, 4 * fill - 1);
+  const double excess = std::max(0.0, 2 * fill - 1);
+  return 1 + 2 * excess + 10 * excess * excess;
 }
 
 // The priority of each further drive is the queue's wait at the horizon without that drive, relative to the target.

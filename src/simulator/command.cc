@@ -33,6 +33,8 @@ void add_simulate_command(CLI::App& app, Status& outcome) {
   command->add_option("--tick-cycles", options.tick_cycles, "The leader's tick, in mount cycles")
       ->capture_default_str();
   command->add_flag("--skip-reclaim", options.should_skip_reclaim, "Do not wait for deleted space to be reclaimed");
+  command->add_flag("--await-reclaim", options.should_await_reclaim,
+                    "Wait for it even if the deadline is over an hour");
   command->add_flag("--json", arguments->is_json, "Print the whole report as JSON");
   command->callback([arguments, &outcome] { outcome = run_simulation(*arguments); });
 }

@@ -1,20 +1,18 @@
 #include "simulator/model_buffer.h"
 
 namespace fta::simulator {
-namespace {
-
-constexpr std::array<double, 3> kFloorShares = {0.5, 0.05, 0.05};  // By SpaceClass.
-
-}  // namespace
 
 ModelBuffer::ModelBuffer(const Settings& settings)
     : capacity_bytes_(settings.buffer_nodes * settings.buffer_capacity_bytes),
-      replica_count_(std::min(2, settings.buffer_nodes)) {}
+      replica_count_(std::min(2, settings.buffer_nodes)),
+      floor_fractions_{settings.ingest_floor_fraction, settings.recall_floor_fraction, settings.repack_floor_fraction} {
+}
 
 int64_t ModelBuffer::get_available_bytes(SpaceClass space_class) const {
   int64_t available_bytes = capacity_bytes_;
   for (size_t index = 0; index < class_bytes_.size(); ++index) {
-    const int64_t floor_bytes = index == static_cast<size_t>(space_class) ? 0 : kFloorShares[index] * capacity_bytes_;
+    const int64_t floor_bytes =
+        index == static_cast<size_t>(space_class) ? 0 : floor_fractions_[index] * capacity_bytes_;
     available_bytes -= std::max(class_bytes_[index], floor_bytes);
   }
   return std::max<int64_t>(0, available_bytes);
@@ -28,7 +26,7 @@ scheduler::BufferState ModelBuffer::get_state() const {
   state.ingest_available_bytes = get_available_bytes(SpaceClass::ingest);
   state.max_recall_file_bytes = state.recall_available_bytes = get_available_bytes(SpaceClass::recall);
   state.max_repack_file_bytes = state.repack_available_bytes = get_available_bytes(SpaceClass::repack);
-  state.recall_limit_bytes = (1 - kFloorShares[0] - kFloorShares[2]) * capacity_bytes_;
+  state.recall_limit_bytes = (1 - floor_fractions_[0] - floor_fractions_[2]) * capacity_bytes_;
   return state;
 }
 

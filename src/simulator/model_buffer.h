@@ -35,6 +35,7 @@ class ModelBuffer {
 
   const int64_t capacity_bytes_;
   const int replica_count_;
+  const std::array<double, 3> floor_fractions_;  // By SpaceClass.
   int64_t used_bytes_ = 0;
   std::array<int64_t, 3> class_bytes_{};
   std::unordered_map<size_t, Replica> replicas_;

@@ -44,7 +44,7 @@ class Simulation {
     report.drive_seconds["idle"] = idle_s;
     report.reclaim_delay_max_s.reset();
     if (should_await_reclaim) {
-      run_until([&] { return catalog_.sum_dead_bytes() == 0; });
+      run_until([&] { return catalog_.sum_dead_bytes() == 0; }, state_.settings.reclaim_deadline_s);
       report.unfinished_count += catalog_.sum_dead_bytes() > 0;
       report.reclaim_delay_max_s = catalog_.report.reclaim_delay_max_s.value_or(0);
     }
@@ -57,8 +57,8 @@ class Simulation {
  private:
   void schedule(double time_s, std::function<void()> action) { events_.emplace(time_s, std::move(action)); }
 
-  void run_until(const std::function<bool()>& is_done) {
-    const double stall_s = std::max(kStallCycles * state_.model.cycle_s, kMaxAwaitedDeadlineS);
+  void run_until(const std::function<bool()>& is_done, double min_stall_s = kMaxAwaitedDeadlineS) {
+    const double stall_s = std::max(kStallCycles * state_.model.cycle_s, min_stall_s);
     while (!is_done() && (!events_.empty() || catalog_.now_s - active_at_s_ < stall_s)) {
       const double tick_at_s = catalog_.now_s + tick_s_;
       while (!events_.empty() && events_.begin()->first <= tick_at_s) {
@@ -213,7 +213,8 @@ Result<bench::Report> simulate(const bench::Trace& trace, const SimulationOption
   scheduler::Tuning tuning;
   for (const std::string& assignment : options.tunings) FTA_TRY(apply_tuning(tuning, assignment));
   return Simulation(trace, settings, tuning, options.tick_cycles)
-      .run(!options.should_skip_reclaim && settings.reclaim_deadline_s <= kMaxAwaitedDeadlineS);
+      .run(options.should_await_reclaim ||
+           (!options.should_skip_reclaim && settings.reclaim_deadline_s <= kMaxAwaitedDeadlineS));
 }
 
 }  // namespace fta::simulator

@@ -56,6 +56,36 @@ TEST(SimulationTest, EveryPolicyFinishesAMixedLoadAndReclaimsInTime) {
   }
 }
 
+TEST(SimulationTest, AwaitsALongReclaimDeadlineOnlyOnRequest) {
+  const std::string lines = format_preloads(1, 30) + R"({"t":1,"op":"delete","user":"u","paths":["/old/0"]})";
+  SimulationOptions options{.settings = {"reclaim_deadline_s=100000"}};
+  options.tick_cycles = 0.5;
+  EXPECT_EQ(simulate_lines(lines, options).value().reclaim_delay_max_s, std::nullopt);
+  options.should_await_reclaim = true;
+  EXPECT_THAT(simulate_lines(lines, options).value().reclaim_delay_max_s,
+              testing::Optional(testing::AllOf(testing::Gt(3600), testing::Le(100'000))));
+}
+
+TEST(SimulationTest, DelaysRecallsBeforeRefusingPutsWhileDrivesAreDown) {
+  // The 8 remaining drives can drain the ingest only if they serve few of the recalls.
+  std::string lines = format_preloads(100, 3) + R"({"t":0,"op":"set_drives_up","count":8})"
+                                                "\n";
+  for (int index = 0; index < 3000; ++index) {
+    lines += fmt::format(R"({{"t":{},"op":"put","user":"u","path":"/new/{}","size":1000000}})"
+                         "\n",
+                         index * 0.4, index);
+    if (index % 10 != 0) continue;
+    lines += fmt::format(R"({{"t":{},"op":"recall","user":"analyst{}","paths":["/old/{}"]}})"
+                         "\n",
+                         index * 0.4, index / 10 % 20, index * 7 / 10 % 300);
+  }
+  const auto report = simulate_lines(
+      lines, {.settings = {"drives=40", "tapes=400", "buffer_nodes=2", "buffer_capacity_bytes=220000000"}});
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_EQ(report->refused_put_count, 0);
+  EXPECT_EQ(report->unfinished_count, 0);
+}
+
 TEST(SimulationTest, ReportsWorkThatNoDriveCanFinish) {
   const auto report = simulate_lines(R"({"t":0,"op":"set_drives_up","count":1})"
                                      "\n"
