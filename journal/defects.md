@@ -62,10 +62,10 @@ trials counted one failed request. The cause was inferred, not traced: without t
 | TSan reports a thread leak when a buffer node stops while a peer is down | `_exit` comes between the end of a probe and its join | Not a defect: `src/apps/tsan_options.cc` turns that report off | |
 | TSan reports a race in `ASN1_STRING_cmp` between concurrent TLS handshakes | Both accesses are inside OpenSSL, whose atomics TSan cannot see | Taken as a false positive, and suppressed in the same file | |
 | `replay --verify-all` verifies no file from tape in a slow build | It skipped files that were not yet archived when the trace ended | It waits for them | `test_every_operation` under TSan |
+| Requests fail with 500 while a program with other SQL functions starts, as in an upgrade. Found by accident, when a mutation test mixed two builds | A running statement loses the functions that the new program drops, and that internal error was not retried | It is retried | `test_requests_survive_the_replacement_of_the_functions` |
 
 ## Found by the soak
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | On tapes that are 80% live, all tape writes stop after 15 minutes, the buffer fills and every PUT gets 507 | Inferred from the code; see [soak.md](soak.md). Repacks were admitted against space that ingest mounts then filled, and by payload without framing. Several half-finished repacks then held no target, and ingest waited for them | Admission leaves out tapes with an ingest mount, counts framing, and keeps one tape of margin for concurrent repacks. No ingest mount starts in the tick that starts a repack | `DoesNotCountTheTapesOfIngestMountsAsRepackSpace`, `CountsFramingAsRepackSpace`, `StartsNoIngestMountOnTheSpaceOfNewRepacks` |
-| Requests fail with 500 while a program with other SQL functions starts, as in an upgrade. Found by accident, when a mutation test mixed two builds | A running statement loses the functions that the new program drops, and that internal error was not retried | It is retried | `test_requests_survive_the_replacement_of_the_functions` |
