@@ -19,7 +19,7 @@ def main() -> None:
     parser.add_argument("--buffer-hosts", nargs="*", default=[], help="hosts with only a buffer node")
     parser.add_argument("--directory", default="/var/lib/fta")
     parser.add_argument("--secrets-directory", default="/etc/fta/secrets")
-    parser.add_argument("--drives", type=int, default=2, help="per worker")
+    parser.add_argument("--drives", type=int, required=True, help="in all, split evenly over the workers")
     parser.add_argument("--tapes", type=int, default=8, help="per worker")
     parser.add_argument("--setting", action="append", default=[], help="a line of TOML for [settings]")
     options = parser.parse_args()
@@ -27,8 +27,9 @@ def main() -> None:
     print("\n".join(["[settings]", "allow_plaintext = true", *options.setting]))
     for index, name in enumerate(reversed(options.catalog_hosts)):
         print(format_host(name, ['{role = "catalog"}'] + ['{role = "scheduler"}'] * (index < 2)), end="")
-    for name in options.worker_hosts:
-        nodes = ['{role = "buffer"}', f'{{role = "tape", drives = {options.drives}}}']
+    for index, name in enumerate(options.worker_hosts):
+        drive_count = len(range(index, options.drives, len(options.worker_hosts)))
+        nodes = ['{role = "buffer"}', f'{{role = "tape", drives = {drive_count}}}']
         print(format_host(name, nodes, options.tapes), end="")
     for name in options.buffer_hosts:
         print(format_host(name, ['{role = "buffer"}']), end="")

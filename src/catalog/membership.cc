@@ -82,9 +82,10 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
                self->incarnation());
 
   // Separate threads, so that a slow disk cannot delay the heartbeat. Every node reads the list of all nodes, so the
-  // interval of that grows with the cluster.
+  // interval of that grows with the cluster: all together read at most 100 lists and 8,000 rows a second.
   const double interval_s = config.settings.heartbeat_interval_s;
-  const double list_interval_s = std::max(interval_s / 2, static_cast<double>(config.nodes.size()) / 100);
+  const auto node_count = static_cast<double>(config.nodes.size());
+  const double list_interval_s = std::max({interval_s / 2, node_count / 100, node_count * node_count / 8'000});
   Membership* membership = self.get();
   self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->send_heartbeat(); }));
   self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->save_position(); }));

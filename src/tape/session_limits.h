@@ -28,11 +28,11 @@ inline SessionLimits derive_session_limits(const TapeSettings& settings, int dri
   constexpr double kFlushAgeFactor = 30;  // Keeps flushes near 3% of a streaming drive's time.
   const int64_t rate = std::min(settings.drive_rate_bytes_per_s, int64_t{1} << 40);
   const double exchange_s = settings.mount_s + settings.unmount_s;
-  const int64_t buffer_bytes =
-      std::max(2 * kDataBlockBytes, std::min({rate, kMaxDriveBufferBytes, kProcessBufferBytes / drive_count}));
+  const int64_t buffer_bytes = std::max({2 * kDataBlockBytes, settings.drive_read_ahead_bytes,
+                                         std::min({rate, kMaxDriveBufferBytes, kProcessBufferBytes / drive_count})});
   return {.buffer_bytes = buffer_bytes,
           .command_bytes = std::clamp<int64_t>(buffer_bytes / kDataBlockBytes / 8, 1, 8) * kDataBlockBytes,
-          .lead_bytes = rate / 2 + 1,
+          .lead_bytes = std::max(rate / 2 + 1, settings.drive_read_ahead_bytes),
           .claim_min_bytes = rate,
           .claim_max_bytes = 3 * rate,
           .max_bypass_s = std::max(1.0, exchange_s),
