@@ -26,7 +26,10 @@ Result<json::value> unwrap_response(json::value response) {
 }
 
 Transport::Transport(const ClusterConfig& config, CatalogOptions options)
-    : config_(config), options_(std::move(options)), position_(options_.seen_position) {
+    : config_(config),
+      options_(std::move(options)),
+      position_(options_.seen_position),
+      search_limiter_(std::ssize(config.nodes), config.settings.lease_timeout_s) {
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::catalog) continue;
     members_.push_back(make_connection_parameters(config.settings, node));
@@ -75,6 +78,8 @@ Result<json::array> Transport::attempt(const std::string& function, Lane lane, c
     if (pooled.member_index == primary_index_) {
       idle_connections_.clear();
       candidate_index_ = (pooled.member_index + 1) % members_.size();
+      search_limiter_.record_failure(get_monotonic_s(),
+                                     responses ? "the connection was lost" : responses.error().message);
     }
   }
   release(lane, std::move(pooled));
@@ -121,7 +126,15 @@ Result<Transport::PooledConnection> Transport::acquire(Lane lane, double deadlin
       return pooled;
     }
   }
-  Result<PooledConnection> pooled = connect(deadline_s);
+  Result<PooledConnection> pooled = search_limiter_.admit_search(get_monotonic_s()).and_then([&] {
+    Result<PooledConnection> connected = connect(deadline_s);
+    if (connected) {
+      search_limiter_.record_success();
+    } else {
+      search_limiter_.record_failure(get_monotonic_s(), connected.error().message);
+    }
+    return connected;
+  });
   if (!pooled) release(lane, {});
   return pooled;
 }

@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/connection.h"
+#include "catalog/search_limiter.h"
 
 namespace fta::catalog {
 
@@ -56,6 +57,7 @@ class Transport {
   int active_count_ = 0;  // Without the control lane.
   int bulk_count_ = 0;
   CatalogPosition position_;
+  SearchLimiter search_limiter_;
 };
 
 }  // namespace fta::catalog

@@ -1,0 +1,34 @@
+#include "catalog/search_limiter.h"
+
+#include <gtest/gtest.h>
+
+namespace fta::catalog {
+namespace {
+
+// Calls 1,000 times a second, for 30 s.
+int count_searches(SearchLimiter& limiter) {
+  int search_count = 0;
+  for (int time_ms = 0; time_ms < 30'000; ++time_ms) {
+    search_count += static_cast<int>(limiter.admit_search(time_ms / 1000.0).has_value());
+  }
+  return search_count;
+}
+
+TEST(SearchLimiterTest, LimitsSearchesFromAFailureUntilASuccess) {
+  SearchLimiter limiter(450, 15);
+  EXPECT_EQ(count_searches(limiter), 30'000);
+  limiter.record_failure(0, "refused");
+  EXPECT_NEAR(count_searches(limiter), 10, 1);
+  EXPECT_EQ(limiter.admit_search(0).error().message, "refused");
+  limiter.record_success();
+  EXPECT_EQ(count_searches(limiter), 30'000);
+}
+
+TEST(SearchLimiterTest, SearchesThreeTimesPerLease) {
+  SearchLimiter limiter(450, 3);
+  limiter.record_failure(0, "refused");
+  EXPECT_NEAR(count_searches(limiter), 30, 1);
+}
+
+}  // namespace
+}  // namespace fta::catalog
