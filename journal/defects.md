@@ -39,6 +39,8 @@ See [fault-campaign-machines.md](fault-campaign-machines.md).
 | After a power loss the catalog waits for all three members for ever (seed 12) | A former primary had fetched the new timeline's history file and was restarted before its rewind. PostgreSQL then exits with "requested timeline 5 is not a child of this server's history" | The supervisor removes the history files of timelines for which the member has no WAL | `test_member_that_has_fetched_the_history_of_an_earlier_fork_starts` in `tests/system` |
 | After a clock step a primary runs without standbys, and Patroni keeps trying to start a second server (seed 12) | Patroni compares the start time in `postmaster.pid` with one derived from the boot time, which moves with the clock | It compares the process's working directory | `test_patroni_recognizes_a_postmaster_that_started_before_a_clock_step` in `tests/system` |
 | A pin of 1 s is still held after four minutes (seed 10) | It was granted while the primary's clock was an hour ahead. A forward step would also have ended pins early | Pins expire by `uptime_s` | `test_clock_step_neither_ends_nor_extends_a_pin` |
+| With 434 processes the catalog elects no primary after a failure ([scale-out.md](scale-out.md)) | Their connection attempts delayed the supervisors' queries beyond the timeout | The rate of searches for the primary is limited for the whole cluster | `SearchLimiterTest` |
+| After a power loss of all machines the catalog waits for all three members for ever (seed 22) | A standby had received only 10 MiB of the new timeline's first segment. PostgreSQL prefers that file to the old timeline's complete one, and never reaches its minimum recovery point ("invalid magic number 0000") | **Open.** The partial segment could be removed at start if it ends before the fork. Until then `force-promotion` of the other two members should apply; it was not tried | None |
 
 ## Found by the checker and by the failover benchmark
 

@@ -1,0 +1,59 @@
+# Faults on separate machines
+
+## Problem
+
+A local cluster cannot lose power: SIGKILL keeps the page cache, so a missing `fsync` goes unnoticed. Its clock jumps
+come from `libfaketime`, which does not move the kernel's boot time, and its full disks are simulated.
+
+## Method
+
+Nine virtual machines of 4 cores (AMD EPYC) ran three independent clusters at once, each from one inventory with
+`tests/checker/settings.toml`: 3 catalog members, 4 buffer nodes, 2 tape servers and 3 schedulers. The roles were rotated,
+so each machine had a different role in each cluster. A tenth machine, without faults, ran `standalone.py record` with
+10 clients per cluster for 200 s. Then came `fta audit --deep`, `summarize` on each machine, and `check`.
+
+Five seeded schedules ran concurrently, so faults overlap each other and the recoveries:
+
+| Schedule | Faults |
+|---|---|
+| One per cluster | SIGKILL of a node for 0.5 to 4 s; SIGSTOP for 4 to 8 s (the lease is 3 s) |
+| One for the machines | `date -s` by 40 s or 1 h in either direction; a data disk filled to its last byte. Each for 4 to 8 s |
+| One from outside | Power loss that drops unsynced writes, of one machine or of all nine; a partition for 7 s that cuts off one member of each catalog, mostly one-way; a pause of a machine for 6 s; 200 to 400 ms of delay with 5% loss; a disk at 50 IOPS |
+
+The only intervention was `fta cluster up` after a power loss and `start` after a SIGKILL. A fault of a machine hits all
+three clusters and is counted once. A seed repeats the faults but not their alignment: the outside schedule began
+about 20 s earlier in the second run.
+
+## Results
+
+| Run | Seeds | Faults | Checker and deep audit |
+|---|---|---|---|
+| 1 | 10, 11, 12 | 95 | 10: a leaked pin. 11: clean. 12: the catalog did not recover, for two reasons |
+| 2, with three fixes | 10, 11, 12 | 95 | All clean |
+| 3 | 20, 21, 22 | 103 | All clean, but a standby of 21 stayed in an unfinished rewind. The local campaign had found that too |
+| 4, with its fix | 20, 21, 22 | 102 | 20, 21: clean, with all members caught up. **22: the catalog did not recover; not fixed** |
+
+| Fault | Count |
+|---|---|
+| SIGKILL of a node | 115 |
+| Pause of a node, or of a machine | 144, 8 |
+| Power loss of one machine, or of all | 16, 12 |
+| Full disk | 34 |
+| Clock jump | 30 |
+| Slow disk, slow network | 16, 8 |
+| Partition, one-way or two-way (runs 1 and 2 only) | 10, 2 |
+| In all | 395 |
+
+[defects.md](defects.md) has the causes and the regression tests.
+
+## What was learned
+
+- No history shows a lost write, wrong bytes or a deleted file that came back; the two clusters that stayed down had no
+  final read-back. All defects concerned availability or space, and four of the five were in the recovery of catalog members.
+- One defect hid another. The fix for the history file was tried on the cluster that seed 12 had left. It committed for
+  10 s and then stopped again, because Patroni had not recognized its postmaster since a step of the clock.
+- "Safety never depends on a clock" was true, and was wrongly taken to mean that clocks are harmless.
+- The checker passed seed 21 although one standby was stuck, because two members serve and `fta status` counts only
+  `ftad` processes. It was seen in the member's log. `standalone.py` still cannot see this: look at
+  `fta cluster status` on each catalog machine after a run.
+- Not covered here: empty and old disks, flipped bits and crash points, which only the local campaign injects, and TLS.
