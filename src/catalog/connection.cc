@@ -37,6 +37,9 @@ std::map<std::string, std::string> make_connection_parameters(const Settings& se
           {"gssencmode", "disable"},
           {"sslmode", settings.tls_certificate_file.empty() ? "disable" : "verify-full"},
           {"sslrootcert", settings.tls_ca_file},
+          // SCRAM channel binding needs the hash function of the certificate's signature, and EdDSA has none. The
+          // verified certificate authenticates the server.
+          {"channel_binding", "disable"},
           {"keepalives_idle", "5"},
           {"keepalives_interval", "2"},
           {"tcp_user_timeout", "15000"}};

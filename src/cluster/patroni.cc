@@ -68,7 +68,8 @@ json::object make_local_configuration(const Members& members, const NodeConfig& 
                        {"password", members.secrets().etcd_password}};
   if (members.has_tls()) {
     // Patroni reaches its own server as "localhost", which the certificate need not name.
-    user.insert({{"sslmode", "verify-ca"}, {"sslrootcert", settings.tls_ca_file}});
+    // For channel_binding, see catalog::make_connection_parameters.
+    user.insert({{"sslmode", "verify-ca"}, {"sslrootcert", settings.tls_ca_file}, {"channel_binding", "disable"}});
     api.insert({{"certfile", settings.tls_certificate_file},
                 {"keyfile", settings.tls_key_file},
                 {"cafile", settings.tls_ca_file}});

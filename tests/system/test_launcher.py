@@ -170,14 +170,24 @@ def test_ordinary_user_can_run_a_cluster(make_cluster):
     cluster.write_file("/file", b"content")
 
 
-def create_certificate(directory, addresses):
+def create_certificate(directory, addresses, key_options=("ec", "-pkeyopt", "ec_paramgen_curve:P-256")):
     """Returns the TLS settings for one self-signed certificate."""
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+    subprocess.run(["openssl", "req", "-x509", "-newkey", *key_options, "-nodes",
                     "-subj", "/CN=fta", "-addext", "subjectAltName=" + ",".join(f"IP:{ip}" for ip in addresses),
                     "-keyout", directory / "key.pem", "-out", directory / "certificate.pem"],
                    check=True, capture_output=True)
     return {"tls_key_file": directory / "key.pem", "tls_certificate_file": directory / "certificate.pem",
             "tls_ca_file": directory / "certificate.pem"}
+
+
+def test_catalog_starts_and_fails_over_with_an_ed25519_certificate(make_cluster, tmp_path):
+    settings = create_certificate(tmp_path, ["127.0.0.1"], ["ed25519"])
+    options = {"verify": str(settings["tls_ca_file"])}
+    cluster = make_cluster()
+    cluster.up(**settings)
+    cluster.write_file("/file", b"content", **options)
+    cluster.kill(cluster.wait_for_leader("catalog"))
+    assert cluster.read_file("/file", **options) == b"content"
 
 
 @pytest.mark.parametrize("has_tls", [False, True])
