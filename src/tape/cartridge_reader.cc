@@ -7,7 +7,9 @@ namespace fta::tape {
 Result<CartridgeReader> CartridgeReader::open(const std::filesystem::path& path) {
   CartridgeReader reader;
   reader.file_ = FTA_TRY(File::open(path, O_RDONLY));
-  reader.label_ = FTA_TRY(read_label(reader.make_source(0)));
+  const Result<Label> label = read_label(reader.make_source(0));
+  if (!label) return make_error(label.error().code, "{} has no tape label: {}", path.native(), label.error().message);
+  reader.label_ = *label;
   return reader;
 }
 

@@ -90,6 +90,7 @@ def test_tapes_are_disabled_repacked_and_dumped(cluster, tmp_path):
     tape_path = cluster.library_directories[tape_names.index(other_name)] / (copy["tape"] + ".tape")
     assert "600 kB" in run_fta("tape", "dump", tape_path, "/run/a b", "--extract", tmp_path / "intact").stdout
     assert [path.read_bytes() for path in (tmp_path / "intact/run").iterdir()] == [contents["/run/a b"]]
+    assert ".memory has no tape label" in run_fta("tape", "dump", tape_path.with_suffix(".memory"), check=False).stderr
     with open(tape_path, "r+b") as tape:
         tape.seek(copy["position"] + 400_000)
         tape.write(b"damaged!")
