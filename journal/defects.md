@@ -56,6 +56,13 @@ is paused in the middle of a load can still cost the 11 s, because its mount has
 The benchmark's first load deleted files during their reads, which fails those reads by design (P3), and some catalog
 trials counted one failed request. The cause was inferred, not traced: without those deletes, ten trials had none.
 
+## Found by following the documentation
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| With an Ed25519 certificate the catalog never starts | SCRAM channel binding needs the hash function of the certificate's signature, and EdDSA has none | `channel_binding=disable`. The default, `prefer`, never required it, and the certificate is verified | `test_catalog_starts_and_fails_over_with_an_ed25519_certificate` in `tests/system` |
+| Hosts on 127.93.0.x with one certificate each never form a catalog, and log only handshake timeouts | Their connections come from 127.0.0.1. With that address in the certificates they start, which fits etcd's check of a peer's source address | None. `docs/deployment.md` states the requirement | |
+
 ## Found by fuzzing and by the sanitizers
 
 | Symptom | Cause | Fix | Test |
