@@ -41,6 +41,7 @@ See [fault-campaign-machines.md](fault-campaign-machines.md).
 | A pin of 1 s is still held after four minutes (seed 10) | It was granted while the primary's clock was an hour ahead. A forward step would also have ended pins early | Pins expire by `uptime_s` | `test_clock_step_neither_ends_nor_extends_a_pin` |
 | With 434 processes the catalog elects no primary after a failure ([scale-out.md](scale-out.md)) | Their connection attempts delayed the supervisors' queries beyond the timeout | The rate of searches for the primary is limited for the whole cluster | `SearchLimiterTest` |
 | After a power loss of all machines the catalog waits for all three members for ever (seed 22) | A standby had received only 10 MiB of the new timeline's first segment. PostgreSQL prefers that file to the old timeline's complete one, and never reaches its minimum recovery point ("invalid magic number 0000") | **Open.** The partial segment could be removed at start if it ends before the fork. Until then `force-promotion` of the other two members should apply; it was not tried | None |
+| After a power loss of all machines the catalog stays down: one standby never becomes consistent, and the others wait for its position | It had streamed part of a new timeline's first segment, which takes precedence over the complete segment of the old timeline | The supervisor removes such a segment before the start, if it has a gap before the fork | `test_member_whose_first_segment_of_a_new_timeline_is_incomplete_starts`, `wal_directory_test.cc` |
 
 ## Found by the checker and by the failover benchmark
 

@@ -31,7 +31,7 @@ about 20 s earlier in the second run.
 | 1 | 10, 11, 12 | 95 | 10: a leaked pin. 11: clean. 12: the catalog did not recover, for two reasons |
 | 2, with three fixes | 10, 11, 12 | 95 | All clean |
 | 3 | 20, 21, 22 | 103 | All clean, but a standby of 21 stayed in an unfinished rewind. The local campaign had found that too |
-| 4, with its fix | 20, 21, 22 | 102 | 20, 21: clean, with all members caught up. **22: the catalog did not recover; not fixed** |
+| 4, with its fix | 20, 21, 22 | 102 | 20, 21: clean, with all members caught up. 22: the catalog did not recover from an incomplete WAL segment ([defects.md](defects.md)) |
 
 | Fault | Count |
 |---|---|

@@ -9,6 +9,7 @@
 
 #include "catalog/connection.h"
 #include "cluster/process.h"
+#include "cluster/wal_directory.h"
 #include "common/clock.h"
 
 namespace fta::cluster {
@@ -215,35 +216,13 @@ Status Postgresql::write_standby_configuration() const {
   return directory_.write(in_data_directory("standby.signal"), "");
 }
 
-// A member whose WAL has diverged fetches the new timeline's history before it is rewound. With that file PostgreSQL
-// refuses to start, so the member could not report its position. It is fetched again from the next primary.
-Status Postgresql::remove_unreached_timelines() const {
-  constexpr size_t kTimelineLength = 8;
-  constexpr size_t kSegmentNameLength = 24;
-  std::string newest_timeline;
-  std::vector<std::string> history_names;
-  std::error_code error;
-  for (const auto& entry :
-       std::filesystem::directory_iterator(directory_.get_path(in_data_directory("pg_wal")), error)) {
-    const std::string name = entry.path().filename();
-    if (name.ends_with(".history")) history_names.push_back(name);
-    if (name.size() == kSegmentNameLength) newest_timeline = std::max(newest_timeline, name.substr(0, kTimelineLength));
-  }
-  if (newest_timeline.empty()) return {};  // A restored backup, whose WAL comes from the archive.
-  for (const std::string& name : history_names) {
-    if (name.substr(0, kTimelineLength) > newest_timeline)
-      FTA_TRY(directory_.remove(in_data_directory("pg_wal/" + name)));
-  }
-  return {};
-}
-
 Status Postgresql::start() {
   pid_ = 0;
   if (is_empty() || directory_.contains(kChangeMarker)) return discard_data();
   const std::string data_path = directory_.get_path(kDataDirectory);
   if (::chmod(data_path.c_str(), 0700) != 0) return make_system_error("chmod", data_path);
   FTA_TRY(directory_.remove(in_data_directory("postmaster.pid")));
-  FTA_TRY(remove_unreached_timelines());
+  FTA_TRY(remove_unreached_timelines(directory_.get_path(in_data_directory("pg_wal"))));
   FTA_TRY(write_standby_configuration());
   pid_ = FTA_TRY(start_child({get_program("postgres"), "-D", data_path}));
   return {};

@@ -56,7 +56,6 @@ class Postgresql {
   std::string get_program(std::string_view name) const;
   static std::string in_data_directory(std::string_view name) { return fmt::format("{}/{}", kDataDirectory, name); }
   Status write_standby_configuration() const;
-  Status remove_unreached_timelines() const;
 
   const Members& members_;
   const NodeConfig& node_;

@@ -447,6 +447,24 @@ def test_member_that_has_fetched_the_history_of_an_earlier_fork_starts(catalog):
     catalog.check_recovery()
 
 
+def test_member_whose_first_segment_of_a_new_timeline_is_incomplete_starts(catalog):
+    _, _, other = catalog.get_roles()
+    catalog.insert_rows(200)
+    catalog.check_recovery()
+    ((fork_lsn,),) = catalog.query_catalog("SELECT pg_last_wal_replay_lsn()", name=other)
+    catalog.kill_all()
+    wal_directory = catalog.get_data_directory(other) / "postgresql" / "pg_wal"
+    history_path = max(wal_directory.glob("*.history"))
+    timeline = int(history_path.stem, 16)
+    segment_suffix = f"{int(fork_lsn.split('/')[1], 16) >> 24:016X}"
+    first_page = (wal_directory / f"{timeline:08X}{segment_suffix}").read_bytes()[:8192]
+    for name, content in [(".history", f"{history_path.read_text()}\n{timeline}\t{fork_lsn}\treason\n".encode()),
+                          (segment_suffix, first_page.ljust(1 << 24, b"\0"))]:
+        (wal_directory / f"{timeline + 1:08X}{name}").write_bytes(content)
+    catalog.start(*MEMBERS)
+    catalog.check_recovery()
+
+
 def test_patroni_recognizes_a_postmaster_that_started_before_a_clock_step(catalog, tmp_path):
     directory = catalog.get_data_directory(MEMBERS[0])
     lines = (directory / "postgresql" / "postmaster.pid").read_text().splitlines()
