@@ -216,6 +216,11 @@ Status Postgresql::write_standby_configuration() const {
   return directory_.write(in_data_directory("standby.signal"), "");
 }
 
+bool Postgresql::has_unreached_timelines() const {
+  const auto names = list_unreached_timeline_files(directory_.get_path(in_data_directory("pg_wal")));
+  return names && !names->empty();
+}
+
 Status Postgresql::start() {
   pid_ = 0;
   if (is_empty() || directory_.contains(kChangeMarker)) return discard_data();

@@ -52,6 +52,9 @@ class Postgresql {
   // True if the data is a copy that has not yet replayed enough WAL to be consistent.
   bool needs_more_wal() const;
 
+  // True if pg_wal has files that start() would remove; see wal_directory.h.
+  bool has_unreached_timelines() const;
+
  private:
   std::string get_program(std::string_view name) const;
   static std::string in_data_directory(std::string_view name) { return fmt::format("{}/{}", kDataDirectory, name); }

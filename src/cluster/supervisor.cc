@@ -214,6 +214,11 @@ Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
   }
   // Patroni now starts the server as a standby of nobody, and reconfigures only a server that accepts connections.
   has_lost_source_ = has_lost_source_ || is_incomplete;
+  // Patroni starts the server without removing those files, and the election waits for this member's position.
+  if (!own && !is_incomplete && !postgresql_.is_empty() && postgresql_.has_unreached_timelines()) {
+    return make_error(ErrorCode::unavailable,
+                      "PostgreSQL cannot open with files of a timeline that it has not reached");
+  }
   if (FTA_TRY(initialize_if_all_empty())) return make_error(ErrorCode::unavailable, "the database is new");
   if (members_.nodes().size() == 1) return {};
   if (has_sync_standby && get_monotonic_s() < leader_seen_at_s_ + kSynchronousStandbyPriorityS) return {};

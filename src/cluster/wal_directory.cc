@@ -53,7 +53,8 @@ Result<bool> is_incomplete_fork_segment(const std::filesystem::path& directory, 
 
 }  // namespace
 
-Status remove_unreached_timelines(const std::filesystem::path& wal_directory) {
+Result<std::vector<std::string>> list_unreached_timeline_files(const std::filesystem::path& wal_directory) {
+  std::vector<std::string> unreached_names;
   std::set<std::string, std::greater<>> segment_names;
   std::vector<std::string> history_names;
   std::error_code error;
@@ -62,17 +63,25 @@ Status remove_unreached_timelines(const std::filesystem::path& wal_directory) {
     if (name.ends_with(".history")) history_names.push_back(name);
     if (name.size() == kSegmentNameLength) segment_names.insert(name);
   }
-  if (segment_names.empty()) return {};  // A restored backup, whose WAL comes from the archive.
+  if (segment_names.empty()) return unreached_names;  // A restored backup, whose WAL comes from the archive.
   // A standby confirms a position only when it has flushed all before it, so nothing after a gap was confirmed.
   if (FTA_TRY(is_incomplete_fork_segment(wal_directory, *segment_names.begin()))) {
-    spdlog::warn("removing WAL segment {}, which ends before its timeline begins", *segment_names.begin());
-    FTA_TRY(remove_file(wal_directory / *segment_names.begin()));
+    unreached_names.push_back(*segment_names.begin());
     segment_names.erase(segment_names.begin());
   }
   // A member whose WAL has diverged fetches the new timeline's history before it is rewound.
   const std::string newest_timeline = segment_names.begin()->substr(0, kTimelineLength);
   for (const std::string& name : history_names) {
-    if (name.substr(0, kTimelineLength) > newest_timeline) FTA_TRY(remove_file(wal_directory / name));
+    if (name.substr(0, kTimelineLength) > newest_timeline) unreached_names.push_back(name);
+  }
+  return unreached_names;
+}
+
+Status remove_unreached_timelines(const std::filesystem::path& wal_directory) {
+  const std::vector<std::string> names = FTA_TRY(list_unreached_timeline_files(wal_directory));
+  for (const std::string& name : names) {
+    spdlog::warn("removing pg_wal/{}, whose timeline this member has not reached", name);
+    FTA_TRY(remove_file(wal_directory / name));
   }
   return {};
 }

@@ -434,15 +434,23 @@ def test_operator_can_force_a_promotion_without_a_lost_member(catalog):
     catalog.check_recovery()
 
 
-def test_member_that_has_fetched_the_history_of_an_earlier_fork_starts(catalog):
-    _, _, other = catalog.get_roles()
+@pytest.mark.parametrize("is_started_by_patroni", [False, True])
+def test_member_that_has_fetched_the_history_of_an_earlier_fork_starts(catalog, is_started_by_patroni):
+    _, synchronous, other = catalog.get_roles()
     catalog.kill_all()
+    if is_started_by_patroni:
+        catalog.start(synchronous, other)
+        wait_until(lambda: list_pids(catalog, other, "bin/patroni"))
     wal_directory = catalog.get_data_directory(other) / "postgresql" / "pg_wal"
     newest_path = max(wal_directory.glob("*.history"))
     timeline = int(newest_path.stem, 16)
     # The member's last checkpoint lies after this fork.
     (wal_directory / f"{timeline + 1:08X}.history").write_text(
         f"{timeline - 1}\t0/1000000\tno recovery target specified\n")
+    if is_started_by_patroni:
+        (postmaster_pid,) = list_pids(catalog, other, "postgres -D")
+        os.kill(postmaster_pid, signal.SIGINT)
+        wait_until(lambda: postmaster_pid not in list_pids(catalog, other, "postgres -D"))
     catalog.start(*MEMBERS)
     catalog.check_recovery()
 
