@@ -1,0 +1,45 @@
+# Soak on a nearly full library
+
+`bench/soak.py` on an 8-core AMD EPYC VM: 8,000 live files of up to 200 kB on 80 tapes of 25 MB (80% live), with 21 writes,
+21 deletes and 21 recalls a second for 30 minutes. The reclaim deadline is 300 s, and the lifetimes of idempotency keys,
+stage requests and the delete log are 60 s. Two runs shared the VM for most of the time.
+
+| Run | Commit | Seed | Outcome |
+|---|---|---|---|
+| 1 | d98937b | 1 | Failed: all tape writes stopped after 15 minutes |
+| 2 | 5b9a20f, without the fix for run 1 | 2 | No stall, clean deep audit. Failed on index growth |
+
+## The stall
+
+In run 1 the bytes written to tape stopped at 16,878 MB, dead bytes rose from 460 to 742 MB, and then every PUT got 507
+until the client's timeout of 120 s. The script deleted the cluster, so **the cause is inferred from the code, not observed**;
+it now prints the status and the tapes on a failure. Repack admission counted the free space of tapes that ingest mounts
+were filling, and ignored framing. Two repacks could then share room for one, so neither freed its tape. 6512c55 closes
+those paths, each with a policy test. The old code stalled in one run of two, so one good run is weak evidence for the fix.
+There is still no way out once a pool has no free space at all, other than `fta tape add`.
+
+## Growth
+
+Peaks in each quarter of run 2:
+
+| Metric | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Files written, with the fill | 17,465 | 26,841 | 36,496 | 45,952 |
+| Dead MB | 355 | 395 | 399 | 410 |
+| Oldest unreclaimed delete, s | 209 | 218 | 218 | 219 |
+| Unarchived MB | 5 | 11 | 18 | 23 |
+| Largest buffer node, MB | 78 | 86 | 95 | 89 |
+| Largest tape server, MB | 25 | 27 | 27 | 29 |
+| PostgreSQL primary, all backends, MB | 878 | 932 | 953 | 957 |
+| Largest etcd, MB | 33 | 36 | 39 | 42 |
+| Most descriptors of an `ftad` | 94 | 92 | 100 | 91 |
+| Indexes of `entries`, `files`, `replicas` and `segments`, MB | 5.1 | 6.8 | 8.5 | 10.2 |
+
+- **Those indexes do not level off.** They grow by 175 bytes for each file written, while their tables keep their size. Ids
+  only increase, and a B-tree page is reused only when it is empty. The first limit, 10% plus 256 KiB on table and indexes
+  together, would probably have passed this, so it was tightened, and the soak fails on it. `REINDEX TABLE CONCURRENTLY` returned the
+  space under this load, with a clean audit. It is not automatic: it holds a snapshot for its whole duration, which keeps
+  vacuum from the queue tables, and that cost has not been measured at full counts.
+- etcd's memory and the archive backlog stay within their limits, but were still rising at the end.
+- A tape server's memory looked like a leak in the first ten minutes. It had about 40 anonymous mappings of up to 3 MB for 10
+  to 15 threads, which fits malloc's arenas filling up.
