@@ -32,17 +32,28 @@ about 20 s earlier in the second run.
 | 2, with three fixes | 10, 11, 12 | 95 | All clean |
 | 3 | 20, 21, 22 | 103 | All clean, but a standby of 21 stayed in an unfinished rewind. The local campaign had found that too |
 | 4, with its fix | 20, 21, 22 | 102 | 20, 21: clean, with all members caught up. 22: the catalog did not recover from an incomplete WAL segment ([defects.md](defects.md)) |
+| 5, with its fix (commit 7e80343) | 20, 21, 22 | 101 | All clean. Each catalog had one primary and two streaming standbys |
 
-| Fault | Count |
-|---|---|
-| SIGKILL of a node | 115 |
-| Pause of a node, or of a machine | 144, 8 |
-| Power loss of one machine, or of all | 16, 12 |
-| Full disk | 34 |
-| Clock jump | 30 |
-| Slow disk, slow network | 16, 8 |
-| Partition, one-way or two-way (runs 1 and 2 only) | 10, 2 |
-| In all | 395 |
+| Fault | Count | Of these in run 5 |
+|---|---|---|
+| SIGKILL of a node | 142 | 27 |
+| Pause of a node, or of a machine | 180, 12 | 36, 4 |
+| Power loss of one machine, or of all | 19, 16 | 3, 4 |
+| Full disk | 41 | 7 |
+| Clock jump | 37 | 7 |
+| Slow disk, slow network | 23, 11 | 7, 3 |
+| Partition, one-way or two-way (runs 1, 2 and 5 only) | 12, 3 | 2, 1 |
+| In all | 496 | 101 |
+
+Run 5 used machines of 2 cores. It replayed the outside schedule of run 4, with three partitions added; the offset
+between the schedules was not reproduced. No member logged the removal of a WAL segment, so run 5 did
+not reproduce the state that stopped seed 22 in run 4; only the regression tests exercise that fix.
+
+A sixth run, with seeds 30, 31 and 32, was aborted before any client started, and has no verdict and no faults in the
+table. Its setup was wrong: each machine deleted its old clusters and started the new ones without waiting for the other
+machines. Two of the three clusters did not answer. In the one that was examined, a new node had registered with the old
+catalog, and the buffer nodes then stopped with the alarm that the catalog is older than what a node has seen. Stop the
+old clusters on all machines before starting any new one.
 
 [defects.md](defects.md) has the causes and the regression tests.
 
