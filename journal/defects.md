@@ -40,14 +40,14 @@ See [fault-campaign-machines.md](fault-campaign-machines.md).
 | After a clock step a primary runs without standbys, and Patroni keeps trying to start a second server (seed 12) | Patroni compares the start time in `postmaster.pid` with one derived from the boot time, which moves with the clock | It compares the process's working directory | `test_patroni_recognizes_a_postmaster_that_started_before_a_clock_step` in `tests/system` |
 | A pin of 1 s is still held after four minutes (seed 10) | It was granted while the primary's clock was an hour ahead. A forward step would also have ended pins early | Pins expire by `uptime_s` | `test_clock_step_neither_ends_nor_extends_a_pin` |
 | With 434 processes the catalog elects no primary after a failure ([scale-out.md](scale-out.md)) | Their connection attempts delayed the supervisors' queries beyond the timeout | The rate of searches for the primary is limited for the whole cluster | `SearchLimiterTest` |
-| After a power loss of all machines the catalog waits for all three members for ever (seed 22) | A standby had received only 10 MiB of the new timeline's first segment. PostgreSQL prefers that file to the old timeline's complete one, and never reaches its minimum recovery point ("invalid magic number 0000") | **Open.** The partial segment could be removed at start if it ends before the fork. Until then `force-promotion` of the other two members should apply; it was not tried | None |
-| After a power loss of all machines the catalog stays down: one standby never becomes consistent, and the others wait for its position | It had streamed part of a new timeline's first segment, which takes precedence over the complete segment of the old timeline | The supervisor removes such a segment before the start, if it has a gap before the fork | `test_member_whose_first_segment_of_a_new_timeline_is_incomplete_starts`, `wal_directory_test.cc` |
+| After a power loss of all machines (seed 22), or a restart (local seed 105), the catalog stays down: a standby never becomes consistent, and the others wait for its position | It had streamed part of a new timeline's first segment, which takes precedence over the complete segment of the old timeline | The supervisor removes such a segment before the start, if it has a gap before the fork | `test_member_whose_first_segment_of_a_new_timeline_is_incomplete_starts`, `wal_directory_test.cc` |
 
 ## Found by the checker and by the failover benchmark
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | After a restart of the whole cluster, a catalog member stays "catching up" for minutes (seed 14) | It was killed in a rewind. Patroni started it while no member led, so with no source, and never reconfigures a server that refuses connections. Only the 300 s timeout applied | An incomplete copy that sees no leader gets the 10 s stall timeout, and is cloned | `test_incomplete_clone_that_starts_without_a_primary_is_cloned_again` |
+| The catalog waits for all three members for ever, because one cannot start (seed 103) | It had a newer timeline's history file, and Patroni restarted PostgreSQL without the supervisor's removal of such files | With no primary, the supervisor restarts a member that has those files and does not answer | `test_member_that_has_fetched_the_history_of_an_earlier_fork_starts[True]` |
 | Deleted files stay on tape after a library returns with an old disk, against P3 (seed 15) | The tapes were scratch with no dead bytes, so their loss ordered no erase mount. An erased tail that came back was not noticed at all | A loss makes the tape due for a relabel, and the library scan reports tails | `test_deleted_file_that_an_old_disk_brings_back_is_erased_again` |
 | A paused tape server's jobs wait 15.5 s, against 5 to 6 s after SIGKILL | The next write mount chose the same tape, and waited 11 s for a cartridge that the paused process held | Expiry makes the server's tapes unmountable for 4 s | `test_tape_of_an_expired_server_is_avoided_at_first`; `bench/failover.py` |
 

@@ -51,3 +51,19 @@ time, and the rerun does not show whether it is fixed.
 | 6 | `unexpected_exit` | libfaketime in the launcher removed its shared memory under a starting `ftad`. Only `ftad` now loads it |
 | 10 | `unexpected_exit` | A node with an empty disk got `disk.full` while it wrote its label, and exited with that message. No promise says otherwise. A node that does not listen yet may now exit on a disk fault; any other still may not |
 | 10 | `orphan_on_tape` | `drive.corrupt_write` hit the label of an empty tape. A file of at most 67 bytes holds no data and is no longer an orphan |
+
+The last three changes were read by someone other than their author, and accepted: a node that has started must still
+survive disk faults, and any tape with more than a label is still checked.
+
+## After the speed work
+
+Seeds 101 to 120 were new. Both passes ran on tmpfs, with 7 or 10 clusters at a time.
+
+| Commit | Faults | Operations | Result |
+|---|---|---|---|
+| 9386597 | 1,055 | 156,555 | Seeds 103 and 105 failed: the catalog did not come back. See [defects.md](defects.md) |
+| 0d2f4ed, with both fixes | 1,038 | 159,084 | No violation |
+
+Every campaign on new seeds so far has found another way for a catalog member not to start, and none has found a wrong
+answer. The election waits for all three members after a double restart, so one such member stops the catalog. That is
+where the next campaign should concentrate.
