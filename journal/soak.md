@@ -8,6 +8,7 @@ stage requests and the delete log are 60 s. Two runs shared the VM for most of t
 |---|---|---|---|
 | 1 | d98937b | 1 | Failed: all tape writes stopped after 15 minutes |
 | 2 | 5b9a20f, without the fix for run 1 | 2 | No stall, clean deep audit. Failed on index growth |
+| 3 | 6946295 with the fix (6512c55) | 1 | No stall, no retried request, clean deep audit. Failed on index growth |
 
 ## The stall
 
@@ -43,3 +44,8 @@ Peaks in each quarter of run 2:
 - etcd's memory and the archive backlog stay within their limits, but were still rising at the end.
 - A tape server's memory looked like a leak in the first ten minutes. It had about 40 anonymous mappings of up to 3 MB for 10
   to 15 threads, which fits malloc's arenas filling up.
+
+Run 3 kept the same rate and grew the same indexes, from 5.4 to 10.3 MB. Its peaks by quarter were 364, 398, 395 and 378 MB
+of dead bytes, 8, 25, 17 and 19 MB unarchived, and 81, 86, 88 and 87 MB for the largest buffer node. No delete waited over
+221 s, and no `ftad` had over 95 descriptors. etcd (34 to 42 MB) and two tape servers (up to 31 MB) stayed within their
+limits but were still rising, so 30 minutes do not prove that they level off.
