@@ -60,9 +60,13 @@ class Catalog(harness.Cluster):
         return {row[0] for row in self.query_catalog("SELECT id FROM public.probe", name=name)}
 
     def check_rows(self):
+        """The first primary that answers must have every row. One whose key has expired can demote itself first."""
+        def read_from_primary():
+            with contextlib.suppress(psycopg2.OperationalError):
+                return [self.read_ids()]
         self.insert_rows(1)
         expected_ids = set(self.acknowledged_ids)
-        assert expected_ids - self.read_ids() == set()
+        assert expected_ids - wait_until(read_from_primary, description="a primary")[0] == set()
 
     def check_recovery(self):
         def has_all_rows(name):
