@@ -59,20 +59,21 @@ class Catalog(harness.Cluster):
     def read_ids(self, name=None):
         return {row[0] for row in self.query_catalog("SELECT id FROM public.probe", name=name)}
 
-    def check_rows(self):
-        """The first primary that answers must have every row. One whose key has expired can demote itself first."""
+    def check_rows(self, may_demote=False):
+        """`may_demote` waits for a primary: one that was paused beyond its key's lifetime can commit and demote."""
         def read_from_primary():
             with contextlib.suppress(psycopg2.OperationalError):
                 return [self.read_ids()]
         self.insert_rows(1)
         expected_ids = set(self.acknowledged_ids)
-        assert expected_ids - wait_until(read_from_primary, description="a primary")[0] == set()
+        actual_ids = wait_until(read_from_primary, description="a primary")[0] if may_demote else self.read_ids()
+        assert expected_ids - actual_ids == set()
 
-    def check_recovery(self):
+    def check_recovery(self, may_demote=False):
         def has_all_rows(name):
             with contextlib.suppress(psycopg2.OperationalError):
                 return self.acknowledged_ids <= self.read_ids(name)
-        self.check_rows()
+        self.check_rows(may_demote)
         for name in MEMBERS:
             wait_until(lambda: has_all_rows(name), 120, f"all rows on {name}")
         self.wait_until_redundant()
@@ -296,7 +297,7 @@ def test_deposed_primary_acknowledges_nothing(catalog, is_key_vacant):
         time.sleep(OBSERVATION_S)
         catalog.resume(*MEMBERS)
         assert isinstance(insert.exception(), psycopg2.Error)
-    catalog.check_recovery()
+    catalog.check_recovery(may_demote=is_key_vacant)
     assert catalog.query_catalog("SELECT id FROM public.probe WHERE id < 0", name=primary) == []
 
 
@@ -415,7 +416,7 @@ def test_pauses_lose_no_commit(catalog):
             time.sleep(generator.uniform(3, 10))
             catalog.resume(*sorted(names))
             time.sleep(generator.uniform(0, 4))
-    catalog.check_recovery()
+    catalog.check_recovery(may_demote=True)
 
 
 def test_survivor_founds_a_new_etcd_cluster_with_the_restarted_members(catalog):
