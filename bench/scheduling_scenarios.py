@@ -107,6 +107,15 @@ def build_tiny_files(scenario: Scenario) -> None:
     scenario.add_ingest(200, 300, 5000)
 
 
+def build_slow_network(scenario: Scenario) -> None:
+    """Use --transfer-slowdown 8: the drives can write the ingest at an eighth of their rate, but only if most do."""
+    scenario.cluster.update(drives=400, mount_s=1, unmount_s=1, full_locate_s=2, flush_s=0.1,
+                            drive_rate_bytes_per_s=400 * 10**6, tape_capacity_bytes=30 * 10**9,
+                            buffer_capacity_bytes=10**12)
+    scenario.size_range = (50 * 10**6, 150 * 10**6)
+    scenario.add_ingest(80, 120)
+
+
 def build_nearly_full(scenario: Scenario) -> None:
     """Ingest exceeds the free space, and continues only if half-dead tapes are repacked."""
     scenario.cluster.update(tapes=440, tape_capacity_bytes=2_800_000, preload_capacity_bytes=2_800_000)

@@ -12,6 +12,9 @@ using catalog::QueueKind;
 constexpr double kFileOverheadS = 0.002;
 constexpr double kMinCycleS = 0.5;
 
+constexpr double kWriteTimeWindowCycles = 4;
+constexpr double kMaxWriteSlowdown = 20;
+
 // The baselines share the assignment of drives with the default policy, less its optimizations.
 Tuning adapt_tuning(SchedulingPolicy policy, Tuning tuning) {
   if (policy == SchedulingPolicy::adaptive) return tuning;
@@ -65,6 +68,7 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
   const double window_s = tuning.rate_window_cycles * model.cycle_s;
   const double decay = std::exp(-std::max(0.0, view.now_s - now_s) / window_s);
   const double rate_weight = view.is_snapshot ? 0 : 1 / window_s;
+  advance_write_times(std::max(0.0, view.now_s - now_s));
   now_s = view.now_s;
   for (auto& [pool_id, pool] : pools) pool.ingest_bytes_per_s *= decay;
   if (view.is_snapshot) {
@@ -78,6 +82,24 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
   for (const QueueSummary& queue : view.queues) apply_queue(queue, rate_weight);
   apply_drives(std::move(view.drives));
   user_drive_count = std::lerp(count_user_drives(), user_drive_count, view.is_snapshot ? 0 : std::pow(decay, 0.25));
+}
+
+void ClusterState::advance_write_times(double elapsed_s) {
+  using enum catalog::DriveActivity;
+  const double decay = std::exp(-elapsed_s / (kWriteTimeWindowCycles * model.cycle_s));
+  for (auto& [pool_id, pool] : pools) {
+    pool.write_times = {decay * pool.write_times.observed_s, decay * pool.write_times.nominal_s};
+  }
+  // A long gap between two views is a catalog outage. More mounts do not help with waits for the catalog.
+  const double counted_s = std::min(elapsed_s, std::max(1.0, model.cycle_s / 10));
+  for (const DriveInfo& drive : drives) {
+    const auto tape =
+        drive.mount && drive.mount->kind == MountKind::write ? tapes.find(drive.mount->tape_id) : tapes.end();
+    if (tape == tapes.end()) continue;
+    if (drive.activity == write || drive.activity == flush || drive.activity == wait_for_data) {
+      tape->second.unrecorded_write_s += counted_s;
+    }
+  }
 }
 
 int ClusterState::count_user_drives() const {
@@ -98,11 +120,15 @@ void ClusterState::apply_tape(const catalog::TapeInfo& info, double rate_weight)
     pool.tapes.push_back(&tape);
     pool.library_ids.insert(info.library_id);
   }
-  // Only an ingest mount's bytes count: an import also fills tapes, at no drive's rate.
-  const bool is_ingest = tape.has_mount() && tape.drive->mount->kind == MountKind::write && !tape.is_repack_target;
-  if (is_ingest && info.end_position > tape.end_position) {
+  // Only a write mount's bytes count: an import also fills tapes, at no drive's rate.
+  if (!tape.has_mount() || tape.drive->mount->kind != MountKind::write) {
+    tape.unrecorded_write_s = 0;
+  } else if (info.end_position > tape.end_position) {
     const int64_t previous_bytes = tape.end_position == 0 ? 0 : tape.live_bytes + tape.dead_bytes;
-    pool.ingest_bytes_per_s += rate_weight * (info.live_bytes + info.dead_bytes - previous_bytes);
+    if (!tape.is_repack_target)
+      pool.ingest_bytes_per_s += rate_weight * (info.live_bytes + info.dead_bytes - previous_bytes);
+    pool.write_times.observed_s += std::exchange(tape.unrecorded_write_s, 0) - model.timings.flush_s;
+    pool.write_times.nominal_s += model.get_transfer_s(info.end_position - tape.end_position);
   }
   static_cast<catalog::TapeInfo&>(tape) = info;
 }
@@ -174,6 +200,13 @@ bool ClusterState::is_mountable(const TapeState& tape) const {
   if (tape.is_disabled || tape.retry_at_s.value_or(now_s) > now_s) return false;
   const auto library = libraries.find(tape.library_id);
   return library != libraries.end() && library->second.usable_drive_count > 0;
+}
+
+double ClusterState::get_write_slowdown(const PoolState& pool) const {
+  if (!tuning.should_observe_write_rate) return 1;
+  const double prior_s = model.cycle_s / 10;  // Returns the estimate to 1 while nothing is written.
+  return std::clamp((pool.write_times.observed_s + prior_s) / (pool.write_times.nominal_s + prior_s), 1.0,
+                    kMaxWriteSlowdown);
 }
 
 int ClusterState::count_usable_drives(const PoolState& pool) const {

@@ -29,6 +29,7 @@ struct TapeState : catalog::TapeInfo {
   const DriveInfo* drive = nullptr;  // The drive that holds it or has its mount.
   bool is_repack_target = false;     // Its last write mount was a repack.
   double used_at_s = 0;              // When it last had a mount.
+  double unrecorded_write_s = 0;     // The time that its write mount has spent on data that is not recorded yet.
 
   int64_t get_free_bytes() const { return capacity_bytes - end_position; }
   bool has_mount() const { return drive != nullptr && drive->mount && drive->mount->tape_id == tape_id; }
@@ -36,11 +37,18 @@ struct TapeState : catalog::TapeInfo {
   bool is_appendable() const { return !is_full && !is_repacking && !is_disabled && !intact_length; }
 };
 
+// Exponentially decaying sums over the recorded batches of a pool's write mounts.
+struct WriteTimes {
+  double observed_s = 0;  // Writing and waiting for data.
+  double nominal_s = 0;   // For the same bytes at drive_rate_bytes_per_s.
+};
+
 struct PoolState {
   QueueSummary ingest_queue;
   QueueSummary repack_queue;
   int64_t held_bytes = 0;
   double ingest_bytes_per_s = 0;  // Can be negative just after queued files were deleted.
+  WriteTimes write_times;
   std::vector<const TapeState*> tapes;
   std::set<LibraryId> library_ids;
 };
@@ -71,6 +79,8 @@ class ClusterState {
   // False while the tape is disabled, waits for a retry, or has no usable drive in its library.
   bool is_mountable(const TapeState& tape) const;
   int count_usable_drives(const PoolState& pool) const;
+  // The nominal rate divided by the rate that the pool's write mounts reach; at least 1.
+  double get_write_slowdown(const PoolState& pool) const;
   double get_age_s(double time_s) const { return std::max(0.0, now_s - time_s); }
 
   const Settings settings;
@@ -88,6 +98,7 @@ class ClusterState {
   std::map<std::string, int64_t> pinned_bytes;                // By user.
 
  private:
+  void advance_write_times(double elapsed_s);
   void apply_tape(const catalog::TapeInfo& info, double rate_weight);
   void apply_queue(const QueueSummary& queue, double rate_weight);
   int count_user_drives() const;

@@ -38,6 +38,29 @@ TEST_F(PolicyTest, SizesWriteMountsFromTheIngestRate) {
   EXPECT_NEAR(Policy().decide(state).mounts.size(), 20, 1);
 }
 
+TEST_F(PolicyTest, SizesWriteMountsFromTheObservedDriveRate) {
+  add_drives(100);
+  add_scratch_tapes(200);
+  catalog::TapeInfo& tape = add_written_tape(0.01);
+  add_mount(0, MountKind::write, tape.tape_id, 1);
+  add_queue(QueueKind::archive, 1, "", 40);
+  const auto count_mounts = [&](catalog::DriveActivity activity) {
+    view.is_snapshot = true;
+    view.drives[0].activity = activity;
+    ClusterState state(settings);
+    state.apply_view(view);
+    view.is_snapshot = false;
+    for (int tick = 1; tick <= 400; ++tick) {  // Every 4 s the mount records 1 s of nominal transfer.
+      view.now_s += 0.1;
+      tape.end_position += tick % 40 == 0 ? kDriveSecondBytes : 0;
+      state.apply_view(view);
+    }
+    return 1 + Policy().decide(state).mounts.size();
+  };
+  EXPECT_NEAR(count_mounts(catalog::DriveActivity::idle), 11, 1);
+  EXPECT_NEAR(count_mounts(catalog::DriveActivity::wait_for_data), 40, 2);
+}
+
 TEST_F(PolicyTest, CountsRecordedBytesAsIngestOnlyUnderAWriteMount) {
   add_drives(1);
   add_mount(0, MountKind::write, add_scratch_tapes(2).tape_id, 1);

@@ -28,7 +28,8 @@ std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id,
   const double horizon_s =
       (is_repack ? state.tuning.repack_horizon_cycles : state.tuning.write_horizon_cycles) * state.model.cycle_s;
   const double arriving_bytes = is_repack ? 0 : std::max(0.0, pool.ingest_bytes_per_s) * horizon_s;
-  const double work_s = state.model.get_transfer_s(queue.byte_count + arriving_bytes, queue.job_count);
+  const double work_s =
+      state.model.get_transfer_s(state.get_write_slowdown(pool) * (queue.byte_count + arriving_bytes), queue.job_count);
   const double age_s = queue.job_count > 0 ? state.get_age_s(queue.oldest_at_s) : 0;
 
   std::vector<Demand> demands = list_write_mounts(state, pool_id, is_repack);

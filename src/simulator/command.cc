@@ -32,6 +32,9 @@ void add_simulate_command(CLI::App& app, Status& outcome) {
   command->add_option("--tune", options.tunings, "Override a policy constant: KEY=VALUE")->allow_extra_args(false);
   command->add_option("--tick-cycles", options.tick_cycles, "The leader's tick, in mount cycles")
       ->capture_default_str();
+  command
+      ->add_option("--transfer-slowdown", options.transfer_slowdown, "The nominal drive rate divided by the real one")
+      ->capture_default_str();
   command->add_flag("--skip-reclaim", options.should_skip_reclaim, "Do not wait for deleted space to be reclaimed");
   command->add_flag("--await-reclaim", options.should_await_reclaim,
                     "Wait for it even if the deadline is over an hour");

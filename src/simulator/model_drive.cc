@@ -5,7 +5,7 @@ namespace fta::simulator {
 using catalog::DriveActivity;
 using catalog::MountKind;
 
-ModelDrive::ModelDrive(DriveId drive_id, LibraryId library_id, const Settings& settings,
+ModelDrive::ModelDrive(DriveId drive_id, LibraryId library_id, const TapeSettings& settings,
                        const tape::SessionLimits& limits, ModelCatalog& catalog)
     : info{.drive_id = drive_id, .library_id = library_id, .is_usable = true},
       model_(settings),
@@ -20,9 +20,9 @@ void ModelDrive::start_mount(const catalog::MountDecision& decision, MountId mou
   tape.mount_kind = decision.kind;
   claim_ = {.is_repack = decision.is_repack,
             .max_bypass_s = limits_.max_bypass_s,
-            .max_bytes = limits_.claim_max_bytes,
             .tape_free_bytes = tape.info.capacity_bytes - tape.info.end_position};
   is_maintenance_done_ = false;
+  written_bytes_ = 0;
   worked_at_s_ = catalog_.now_s;
   ++catalog_.report.counts[fmt::format("{}_orders", get_name(decision.kind))];
 }
@@ -60,8 +60,8 @@ void ModelDrive::complete_action() {
     catalog_.record_segments(tape, std::exchange(unflushed_files_, {}));
     unflushed_bytes_ = 0;
   }
-  if (info.activity != DriveActivity::wait_for_data && info.activity != DriveActivity::flush)
-    worked_at_s_ = catalog_.now_s;
+  const bool was_waiting = info.activity == DriveActivity::wait_for_data || info.activity == DriveActivity::idle;
+  if (!was_waiting && info.activity != DriveActivity::flush) worked_at_s_ = catalog_.now_s;
 }
 
 std::optional<double> ModelDrive::begin_action() {
@@ -96,6 +96,8 @@ std::optional<double> ModelDrive::begin_write(ModelTape& tape) {
   if (info.head_position != end_position) return begin_locate(tape, end_position, DriveActivity::locate);
   const bool is_stopping = info.mount->should_stop || tape.info.is_repacking;
   if (claimed_files_.empty() && !is_stopping && !claim_.is_tape_full) {
+    if (written_bytes_ == 0) writing_since_s_ = catalog_.now_s;
+    claim_.max_bytes = tape::derive_claim_size(limits_, written_bytes_, catalog_.now_s - writing_since_s_).max_bytes;
     std::ranges::copy(catalog_.claim_jobs(tape, claim_), std::back_inserter(claimed_files_));
   }
   const bool is_dry = claimed_files_.empty() || is_stopping;
@@ -104,12 +106,13 @@ std::optional<double> ModelDrive::begin_write(ModelTape& tape) {
   }
   if (is_dry) {
     if (is_stopping || claim_.is_tape_full || catalog_.now_s - worked_at_s_ > limits_.linger_s) return std::nullopt;
-    return begin(DriveActivity::wait_for_data, limits_.poll_interval_s);
+    return begin(DriveActivity::idle, limits_.poll_interval_s);
   }
   if (unflushed_files_.empty()) unflushed_since_s_ = catalog_.now_s;
   const size_t file_index = unflushed_files_.emplace_back(claimed_files_.front());
   claimed_files_.pop_front();
   unflushed_bytes_ += catalog_.get_file(file_index).length;
+  written_bytes_ += catalog_.get_file(file_index).length;
   return begin_transfer(file_index, DriveActivity::write);
 }
 

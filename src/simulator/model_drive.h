@@ -8,7 +8,7 @@ namespace fta::simulator {
 
 class ModelDrive {
  public:
-  ModelDrive(DriveId drive_id, LibraryId library_id, const Settings& settings, const tape::SessionLimits& limits,
+  ModelDrive(DriveId drive_id, LibraryId library_id, const TapeSettings& settings, const tape::SessionLimits& limits,
              ModelCatalog& catalog);
 
   // Completes the current action and begins the next. Returns its duration, or nothing once the mount has ended.
@@ -40,6 +40,8 @@ class ModelDrive {
   std::deque<size_t> unflushed_files_;
   int64_t unflushed_bytes_ = 0;
   double unflushed_since_s_ = 0;
+  int64_t written_bytes_ = 0;
+  double writing_since_s_ = 0;
   double worked_at_s_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "simulator/simulation.h"
 
+#include <cmath>
+
 #include "common/clock.h"
 #include "common/settings.h"
 #include "scheduler/policy.h"
@@ -16,14 +18,17 @@ constexpr double kStallCycles = 2000;  // The run is abandoned after this long w
 
 class Simulation {
  public:
-  Simulation(const bench::Trace& trace, const Settings& settings, const scheduler::Tuning& tuning, double tick_cycles)
+  Simulation(const bench::Trace& trace, const Settings& settings, const scheduler::Tuning& tuning,
+             const SimulationOptions& options)
       : trace_(trace),
         catalog_(settings, trace),
         state_(settings, tuning),
-        tick_s_(tick_cycles * state_.model.cycle_s) {
+        tick_s_(options.tick_cycles * state_.model.cycle_s) {
+    TapeSettings timings = settings;
+    timings.drive_rate_bytes_per_s = std::ceil(timings.drive_rate_bytes_per_s / options.transfer_slowdown);
     const auto limits = tape::derive_session_limits(settings, 1);
     for (int index = 0; index < settings.drives; ++index) {
-      drives_.emplace_back(DriveId{index + 1}, LibraryId{index % settings.libraries + 1}, settings, limits, catalog_);
+      drives_.emplace_back(DriveId{index + 1}, LibraryId{index % settings.libraries + 1}, timings, limits, catalog_);
     }
     drives_up_count_ = settings.drives;
   }
@@ -39,6 +44,7 @@ class Simulation {
     report.makespan_s = catalog_.now_s;
     report.drain_s = catalog_.now_s - last_time_s;
     report.dead_bytes = catalog_.sum_dead_bytes();
+    report.drive_seconds.erase("idle");
     double idle_s = report.makespan_s * std::ssize(drives_);
     for (const auto& [activity, duration_s] : report.drive_seconds) idle_s -= duration_s;
     report.drive_seconds["idle"] = idle_s;
@@ -210,9 +216,13 @@ Result<bench::Report> simulate(const bench::Trace& trace, const SimulationOption
         "libraries={} must be a multiple of tape_copies={}, and tape_servers={} and tick_cycles={} positive",
         settings.libraries, settings.tape_copies, settings.tape_servers, options.tick_cycles);
   }
+  if (!(options.transfer_slowdown >= 1 && options.transfer_slowdown <= 1000)) {
+    return make_error(ErrorCode::invalid_argument, "transfer_slowdown is {}, expected 1 to 1000",
+                      options.transfer_slowdown);
+  }
   scheduler::Tuning tuning;
   for (const std::string& assignment : options.tunings) FTA_TRY(apply_tuning(tuning, assignment));
-  return Simulation(trace, settings, tuning, options.tick_cycles)
+  return Simulation(trace, settings, tuning, options)
       .run(options.should_await_reclaim ||
            (!options.should_skip_reclaim && settings.reclaim_deadline_s <= kMaxAwaitedDeadlineS));
 }

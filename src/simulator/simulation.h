@@ -11,6 +11,7 @@ struct SimulationOptions {
   std::vector<std::string> settings;  // KEY=VALUE; they override the trace's header.
   std::vector<std::string> tunings;   // KEY=VALUE for scheduler::Tuning.
   double tick_cycles = 1.0 / 360;     // The leader's tick, in mount cycles.
+  double transfer_slowdown = 1;       // Transfers take this many times their nominal time, as on a slow network.
   bool should_await_reclaim = false;  // Also for a reclaim_deadline_s over an hour.
   bool should_skip_reclaim = false;
 };

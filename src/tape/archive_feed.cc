@@ -60,17 +60,19 @@ bool ArchiveFeed::needs_claim() const {
 }
 
 Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
+  const double started_at_s = get_monotonic_s();
   std::unique_lock lock(mutex_);
   while (claim_needed_.wait(lock, stop, [&] { return needs_claim(); }) && !stop.stop_requested() &&
          !mount_.stop.stop_requested()) {
+    const ClaimSize size = derive_claim_size(mount_.limits, consumed_offset_, get_monotonic_s() - started_at_s);
     const catalog::ClaimArchiveJobs request{
         .mount_id = mount_.order.mount_id,
         .claim_id = mount_.context.membership.ids().generate<ClaimId>(),
         .preferred_dataset_id = dataset_id_,
         .max_bypass_s = mount_.limits.max_bypass_s,
         .max_file_count = kMaxClaimFileCount,
-        .min_bytes = mount_.limits.claim_min_bytes,
-        .max_bytes = mount_.limits.claim_max_bytes,
+        .min_bytes = size.min_bytes,
+        .max_bytes = size.max_bytes,
         .tape_free_bytes = free_bytes_,
         .framing_bytes = get_segment_length(0, 0) + kRecordFramingBytes,
         .framing_ratio = static_cast<double>(kRecordFramingBytes) / kDataBlockBytes};

@@ -12,8 +12,7 @@ struct SessionLimits {
   int64_t buffer_bytes;   // Memory of one drive for data on its way to or from the tape.
   int64_t command_bytes;  // Payload per drive command, in whole blocks. The time between two commands is lost.
   int64_t lead_bytes;     // How far ahead of the head jobs are claimed and buffer space is reserved.
-  int64_t claim_min_bytes;
-  int64_t claim_max_bytes;
+  int64_t rate_bytes_per_s;
   double max_bypass_s;  // How long staying with a dataset may delay an older job.
   double poll_interval_s;
   double linger_s;
@@ -21,6 +20,20 @@ struct SessionLimits {
   double space_timeout_s;
   double load_timeout_s;  // Covers the rewind and unload by the drive that holds the cartridge.
 };
+
+struct ClaimSize {
+  int64_t min_bytes;
+  int64_t max_bytes;
+};
+
+// One to three seconds of work at the rate that the mount has reached so far. Claimed jobs are hidden from the other
+// drives and from the scheduler, so a mount that is fed slowly must not claim at the nominal rate.
+inline ClaimSize derive_claim_size(const SessionLimits& limits, int64_t written_bytes, double elapsed_s) {
+  const auto rate = static_cast<double>(limits.rate_bytes_per_s);
+  const auto min_bytes =
+      static_cast<int64_t>(std::clamp(static_cast<double>(written_bytes) / std::max(elapsed_s, 1e-3), rate / 10, rate));
+  return {min_bytes, 3 * min_bytes};
+}
 
 inline SessionLimits derive_session_limits(const TapeSettings& settings, int drive_count) {
   constexpr int64_t kProcessBufferBytes = 192 << 20;
@@ -33,8 +46,7 @@ inline SessionLimits derive_session_limits(const TapeSettings& settings, int dri
   return {.buffer_bytes = buffer_bytes,
           .command_bytes = std::clamp<int64_t>(buffer_bytes / kDataBlockBytes / 8, 1, 8) * kDataBlockBytes,
           .lead_bytes = std::max(rate / 2 + 1, settings.drive_read_ahead_bytes),
-          .claim_min_bytes = rate,
-          .claim_max_bytes = 3 * rate,
+          .rate_bytes_per_s = rate,
           .max_bypass_s = std::max(1.0, exchange_s),
           .poll_interval_s = std::clamp(settings.flush_s / 2, 0.02, 0.25),
           .linger_s = std::max(0.2, 2 * settings.flush_s),
