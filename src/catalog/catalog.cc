@@ -138,6 +138,10 @@ Result<json::value> Catalog::call_function(const std::string& function, Lane lan
   return implementation_->execute_one(function, lane, request, deadline_s);
 }
 
+Status Catalog::execute_utility_statement(const std::string& sql, const std::stop_token& stop) {
+  return implementation_->transport.execute_utility_statement(sql, stop);
+}
+
 CatalogPosition Catalog::get_position() const { return implementation_->transport.get_position(); }
 
 void Catalog::record_heartbeat_count(int64_t heartbeat_count) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "catalog/operation.h"
 #include "common/config.h"
@@ -45,6 +46,10 @@ class Catalog {
 
   Result<json::value> call_function(const std::string& function, Lane lane, std::string request,
                                     std::optional<double> timeout_s = {});
+
+  // Runs a statement that cannot be part of a transaction, once, with no timeout and no fencing. It must not change any
+  // row. After `stop` is requested it can continue on the server.
+  Status execute_utility_statement(const std::string& sql, const std::stop_token& stop);
 
   CatalogPosition get_position() const;
   void record_heartbeat_count(int64_t heartbeat_count);

@@ -1,8 +1,8 @@
 // The leader's background work. Each call does one bounded step; an item_count of zero means that nothing is due.
 #pragma once
 
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "catalog/operation.h"
 
@@ -20,8 +20,8 @@ struct MaintenanceStep {
 // reclaim_tapes            makes unmounted tapes with no live segment scratch
 // expire_pins              drops pins whose lifetime has passed
 // grant_pins               completes the stage requests of files on disk that waited for pin budget
-// resume_deferred          queues deferred archive jobs again, and ends a tape's retry delay after a backward clock
-// jump reassign_recalls         gives a blocked user's recall to another user who waits for the same file
+// resume_deferred          queues deferred archive jobs again, and ends a tape's retry delay after a clock step
+// reassign_recalls         gives a blocked user's recall to another user who waits for the same file
 // fail_unloadable_recalls  fails the stage requests of files none of whose tapes can be loaded
 // purge_removed_nodes      drops the replicas and notices of removed nodes
 BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, reclaim_tapes, expire_pins,
@@ -36,6 +36,18 @@ struct ExpireRecords {
   double stage_request_lifetime_s = 0;
   double delete_log_lifetime_s = 0;
   FTA_FIELDS(ExpireRecords, term, limit, idempotency_key_lifetime_s, stage_request_lifetime_s, delete_log_lifetime_s)
+};
+
+struct IndexStatement {
+  std::optional<std::string> sql;
+  FTA_FIELDS(IndexStatement, sql)
+};
+
+// The statement that rebuilds the most oversized index, or drops the remains of an interrupted rebuild, if any is due.
+struct GetIndexStatement {
+  FTA_OPERATION(get_index_statement, single, IndexStatement)
+  Term term;
+  FTA_FIELDS(GetIndexStatement, term)
 };
 
 }  // namespace fta::catalog

@@ -26,6 +26,8 @@ BEGIN
   CREATE TABLE IF NOT EXISTS schema_version AS SELECT 0 migration_count, 0::bigint functions_crc32c;
   IF EXISTS (SELECT FROM schema_version WHERE {is_current}) THEN RETURN; END IF;
   SELECT * INTO installed FROM schema_version;
+  -- Otherwise all writes would queue behind the next statement until an index rebuild ends.
+  PERFORM pg_cancel_backend(pid) FROM pg_stat_progress_create_index;
   DROP SCHEMA IF EXISTS fta CASCADE;
   {migrations}
   CREATE SCHEMA fta;

@@ -108,6 +108,16 @@ Result<json::array> Transport::execute_batch(Connection& connection, const std::
   return responses;
 }
 
+Status Transport::execute_utility_statement(const std::string& sql, const std::stop_token& stop) {
+  // The control lane does not count against catalog_connections, and the statement can take minutes.
+  PooledConnection pooled = FTA_TRY(acquire(Lane::control, get_monotonic_s() + kProbeTimeoutS));
+  const Result<std::string> outcome = pooled.connection->execute(
+      sql, {}, [&] { return is_shut_down_ || stop.stop_requested() || pooled.member_index != primary_index_; });
+  release(Lane::control, std::move(pooled));
+  FTA_TRY(outcome);
+  return {};
+}
+
 Result<Transport::PooledConnection> Transport::acquire(Lane lane, double deadline_s) {
   {
     std::unique_lock lock(mutex_);

@@ -23,6 +23,8 @@ class Transport {
   // responses. Repeats it after a transient error until the monotonic time `deadline_s`.
   Result<json::array> execute(const std::string& function, Lane lane, const std::string& requests, double deadline_s);
 
+  Status execute_utility_statement(const std::string& sql, const std::stop_token& stop);
+
   CatalogPosition get_position() const;
   void advance_position(const CatalogPosition& position);
   void shut_down();

@@ -5,6 +5,7 @@
 #include "catalog/maintenance_operations.h"
 #include "common/clock.h"
 #include "common/fault_point.h"
+#include "maintenance/index_rebuilds.h"
 
 namespace fta::maintenance {
 namespace {
@@ -63,6 +64,7 @@ MaintenanceTasks::MaintenanceTasks(catalog::Membership& membership, const Settin
                                       settings.stage_request_lifetime_s, settings.delete_log_lifetime_s};
   threads_.push_back(
       start_task(catalog::ExpireRecords::kFunction, 2, [&catalog, expiry] { return catalog.call(expiry); }));
+  threads_.push_back(start_index_rebuilds(catalog, term));
 }
 
 MaintenanceTasks::~MaintenanceTasks() {

@@ -76,3 +76,16 @@ def test_deadline_reclaims_a_tape_that_is_mostly_live(cluster):
                    for directory in cluster.library_directories for path in directory.rglob("*") if path.is_file())
     cluster.evict(list(contents))
     assert cluster.recall(list(contents)) == contents
+
+
+def test_leader_rebuilds_a_sparse_index(cluster):
+    def get_index_bytes():
+        return cluster.query_catalog("SELECT pg_relation_size('entries_pkey')")[0][0]
+
+    cluster.query_catalog("INSERT INTO entries SELECT id, 1, 0, NULL, true, false, id "
+                          "FROM generate_series(1000000, 1039999) id")
+    sparse_bytes = get_index_bytes()
+    cluster.query_catalog("DELETE FROM entries WHERE entry_id BETWEEN 1000000 AND 1039999 AND mod(entry_id, 10) > 0")
+    wait_until(lambda: get_index_bytes() < sparse_bytes / 5)
+    check_archiving(cluster, "/1000000/file")
+    cluster.check_audit()

@@ -91,11 +91,12 @@ BEGIN
   RETURN directory_id;
 END $$;
 
--- Returns false if the name is taken.
+-- Returns false if the name is taken. A conflict target would not cover the copy of the index during a rebuild.
 CREATE FUNCTION insert_entry(id bigint, directory_id bigint, entry_name text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO entries (entry_id, parent_id, name, is_directory, created_at_s)
-  VALUES (id, directory_id, entry_name, NOT is_file_id(id), get_time()) ON CONFLICT (parent_id, name) DO NOTHING;
+  VALUES (id, directory_id, entry_name, NOT is_file_id(id), get_time()) ON CONFLICT DO NOTHING;
+  IF NOT FOUND THEN ASSERT NOT EXISTS (SELECT FROM entries WHERE entry_id = id), 'entry_id ' || id || ' is in use'; END IF;
   RETURN FOUND;
 END $$;
 
