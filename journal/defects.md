@@ -51,8 +51,8 @@ See [fault-campaign-machines.md](fault-campaign-machines.md).
 | Deleted files stay on tape after a library returns with an old disk, against P3 (seed 15) | The tapes were scratch with no dead bytes, so their loss ordered no erase mount. An erased tail that came back was not noticed at all | A loss makes the tape due for a relabel, and the library scan reports tails | `test_deleted_file_that_an_old_disk_brings_back_is_erased_again` |
 | A paused tape server's jobs wait 15.5 s, against 5 to 6 s after SIGKILL | The next write mount chose the same tape, and waited 11 s for a cartridge that the paused process held | Expiry makes the server's tapes unmountable for 4 s | `test_tape_of_an_expired_server_is_avoided_at_first`; `bench/failover.py` |
 
-With that fix the worst of five pauses fell from 15.7 s to 4.3 s, and of five kills from 6.1 s to 4.2 s. A server that
-is paused in the middle of a load can still cost the 11 s, because its mount has not begun.
+With that fix the worst of five pauses fell from 15.7 s to 4.3 s, and of five kills from 6.1 s to 4.2 s. The fix at first
+left out a mount that had not begun, although a server that is paused in the middle of the load holds the cartridge too.
 
 The benchmark's first load deleted files during their reads, which fails those reads by design (P3), and some catalog
 trials counted one failed request. The cause was inferred, not traced: without those deletes, ten trials had none.

@@ -1,5 +1,7 @@
 """Restarts, returning disks, clock jumps and other events that must not lose a file or strand a job."""
 
+import pytest
+
 
 def poll_notices(catalog, node):
     """Returns and confirms the node's notices."""
@@ -215,7 +217,10 @@ def test_removed_node_keeps_no_rows_and_can_return_with_a_last_copy(catalog):
     assert catalog.look_up("/last")["locality"] == "disk"
 
 
-def test_tape_of_an_expired_server_is_avoided_at_first(catalog):
+@pytest.mark.parametrize("has_begun", [True, False])
+def test_tape_of_an_expired_server_is_avoided_at_first(catalog, has_begun):
     catalog.mount(2, "write")
+    catalog.query("UPDATE mounts SET has_begun = %s", has_begun)
+    catalog.query("UPDATE drives SET loaded_tape_id = NULL")
     catalog.require("expire_node", term=catalog.term, node_id=catalog.servers[0]["node_id"], heartbeat_count=1)
     assert catalog.query("SELECT tape_id FROM tapes WHERE retry_at_s > failed_at_s") == [(2,)]
