@@ -16,7 +16,7 @@ constexpr int64_t kLargeBodyBytes = 64 * kBlockBytes;
 
 Status serve_body(Exchange& exchange) {
   static const std::string block(kBlockBytes, 'x');
-  if (exchange.request().path == "/small") return exchange.respond({.body = "ok"});
+  if (exchange.get_request().path == "/small") return exchange.send_response({.body = "ok"});
   FTA_TRY(exchange.begin_response(200, {}, kLargeBodyBytes));
   for (int64_t offset = 0; offset < kLargeBodyBytes; offset += kBlockBytes) FTA_TRY(exchange.write(block));
   return {};
@@ -33,8 +33,8 @@ double measure_request_rate(const ClientOptions& options, const std::string& url
       std::vector<char> buffer;
       for (; get_monotonic_s() < start_s + kDurationS; ++request_count) {
         const auto stream = client.open_download({.url = url}).value();
-        FTA_CHECK(stream->head().is_success());
-        buffer.resize(std::min(kBlockBytes, stream->content_length().value()));
+        FTA_CHECK(stream->get_head().is_success());
+        buffer.resize(std::min(kBlockBytes, stream->get_content_length().value()));
         while (stream->read_some(buffer).value() > 0) continue;
       }
     });

@@ -36,7 +36,7 @@ Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal
     }
   }
   if constexpr (requires { operation.identity; }) {
-    const std::string key(exchange.request().headers.get("Idempotency-Key"));
+    const std::string key(exchange.get_request().headers.get("Idempotency-Key"));
     operation.identity = {principal.subject, key.empty() ? generate_random_id() : key, !key.empty()};
   }
   if (!has_only_printable_text(to_json(operation))) {
@@ -52,7 +52,7 @@ void add_operator_routes(const node::NodeContext& context, Effect effect) {
   const auto add_route = [&]<class Operation>(std::type_identity<Operation>) {
     const auto handle = [&context, effect](http::Exchange& exchange, const auth::Principal& principal) -> Status {
       const auto operation = FTA_TRY(read_operation<Operation>(exchange, principal));
-      const auto response = FTA_TRY(context.catalog().call(operation));
+      const auto response = FTA_TRY(context.get_catalog().call(operation));
       if (effect == Effect::change) {
         spdlog::info("operator call: user={:?} function={} request={}", principal.subject, Operation::kFunction,
                      format_json(operation));
@@ -71,14 +71,16 @@ void add_user_route(const node::NodeContext& context, const char* target) {
                       auto operation = FTA_TRY(read_operation<Operation>(exchange, principal));
                       if constexpr (requires { operation.file_id; })
                         operation.file_id = {};  // An id would bypass the check of the path.
-                      FTA_TRY(principal.require(Permission::stat, operation.path));
-                      return exchange.respond_json(FTA_TRY(context.catalog().call(operation)));
+                      FTA_TRY(principal.require_permission(Permission::stat, operation.path));
+                      return exchange.respond_json(FTA_TRY(context.get_catalog().call(operation)));
                     });
 }
 
 void add_status_routes(const node::NodeContext& context) {
   const catalog::GetStatus operation{context.config.settings.reclaim_deadline_s};
-  const auto get_status = [&context, operation] { return context.catalog().call(operation).map(add_cluster_alarms); };
+  const auto get_status = [&context, operation] {
+    return context.get_catalog().call(operation).map(add_cluster_alarms);
+  };
   context.add_route("GET", client::kStatusTarget, Permission::admin,
                     [get_status](http::Exchange& exchange, const auth::Principal&) -> Status {
                       return exchange.respond_json(FTA_TRY(get_status()));
@@ -86,7 +88,7 @@ void add_status_routes(const node::NodeContext& context) {
   context.add_route(
       "GET", "/metrics/cluster", Permission::authenticated,
       [get_status](http::Exchange& exchange, const auth::Principal&) -> Status {
-        return exchange.respond(
+        return exchange.send_response(
             {200, {{"Content-Type", "text/plain; version=0.0.4"}}, format_metrics(FTA_TRY(get_status()))});
       });
   context.add_route("POST", client::kAuditTarget, Permission::admin,
@@ -105,7 +107,7 @@ void add_page_routes(http::Router& router) {
                                  "data:; frame-ancestors 'none'"},
                                 {"X-Content-Type-Options", "nosniff"}};
     router.add_route("GET", path, [headers, content](http::Exchange& exchange) {
-      return exchange.respond({200, headers, content});
+      return exchange.send_response({200, headers, content});
     });
   };
   for (const char* path : {"/ui", "/ui/"}) {

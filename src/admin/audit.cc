@@ -30,9 +30,9 @@ Result<AuditPlan> plan_audit(const node::NodeContext& context) {
     if (node.role == Role::buffer) plan[node.name];
   }
   std::map<std::string, std::string> library_by_node;
-  for (const auto& drive : FTA_TRY(context.catalog().call(catalog::ListDrives{})))
+  for (const auto& drive : FTA_TRY(context.get_catalog().call(catalog::ListDrives{})))
     library_by_node[drive.node] = drive.library;
-  for (const catalog::NodeInfo& node : FTA_TRY(context.catalog().call(catalog::ListNodes{})).nodes) {
+  for (const catalog::NodeInfo& node : FTA_TRY(context.get_catalog().call(catalog::ListNodes{})).nodes) {
     if (library_by_node.contains(node.name)) plan[library_by_node[node.name]].push_back(node);
     if (node.role != Role::buffer) continue;
     const bool is_retired = node.is_removed || (node.is_draining && !node.is_alive && node.buffer.used_bytes == 0);
@@ -65,7 +65,7 @@ Result<client::AuditOutcome> audit_cluster(const node::NodeContext& context, con
                                            const std::stop_token& stop) {
   std::vector<std::pair<std::string, std::future<Result<node::AuditReport>>>> parts;
   const AuditPlan plan = FTA_TRY(plan_audit(context));
-  parts.emplace_back("catalog", std::async(std::launch::async, [&] { return audit_catalog(context.catalog()); }));
+  parts.emplace_back("catalog", std::async(std::launch::async, [&] { return audit_catalog(context.get_catalog()); }));
   for (const auto& part : plan) {
     parts.emplace_back(part.first, std::async(std::launch::async, [&] {
                          Result<node::AuditReport> report =

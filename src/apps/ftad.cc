@@ -40,13 +40,13 @@ Status configure_process() {
 [[noreturn]] void serve_requests(node::Node& node) {
   const auto server = node.start_server();
   if (!server) exit_with_error(server.error());
-  spdlog::info("ftad {} listens on {}:{}", FTA_VERSION, node.context().node.listen_address, (*server)->get_port());
+  spdlog::info("ftad {} listens on {}:{}", FTA_VERSION, node.get_context().node.listen_address, (*server)->get_port());
   while (true) pause();
 }
 
 // Returns only on failure.
 Status run_role(node::Node& node) {
-  node::NodeContext& context = node.context();
+  node::NodeContext& context = node.get_context();
   if (context.node.role == Role::buffer) {
     const auto buffer_node = FTA_TRY(buffer::BufferNode::start(context));
     const auto gateway = gateway::start_gateway(context, *buffer_node);

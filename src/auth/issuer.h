@@ -27,7 +27,7 @@ class Issuer {
  public:
   explicit Issuer(IssuerConfig config) : config_(std::move(config)) {}
 
-  const IssuerConfig& config() const { return config_; }
+  const IssuerConfig& get_config() const { return config_; }
 
   // Reloads the key set every key_refresh_s, and sooner (at a limited rate) for an unknown `key_id`. The previous keys
   // stay in use while reloading fails.

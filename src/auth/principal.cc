@@ -31,7 +31,7 @@ Result<std::string> resolve_scope_path(std::string_view encoded_path, std::strin
 
 }  // namespace
 
-bool Principal::allows(Permission permission, std::string_view path) const {
+bool Principal::has_permission(Permission permission, std::string_view path) const {
   return permission == Permission::authenticated || std::ranges::any_of(grants, [&](const Grant& grant) {
            return grant.permission == permission && is_within_directory(path, grant.directory);
          });
@@ -40,13 +40,13 @@ bool Principal::allows(Permission permission, std::string_view path) const {
 bool Principal::allows_anywhere(Permission permission) const { return allows_at_or_below(permission, "/"); }
 
 bool Principal::allows_at_or_below(Permission permission, std::string_view directory) const {
-  return allows(permission, directory) || std::ranges::any_of(grants, [&](const Grant& grant) {
+  return has_permission(permission, directory) || std::ranges::any_of(grants, [&](const Grant& grant) {
            return grant.permission == permission && is_within_directory(grant.directory, directory);
          });
 }
 
-Status Principal::require(Permission permission, std::string_view path) const {
-  if (allows(permission, path)) return {};
+Status Principal::require_permission(Permission permission, std::string_view path) const {
+  if (has_permission(permission, path)) return {};
   return make_error(ErrorCode::permission_denied, "the token of {} has no scope that grants '{}' on {}", subject,
                     get_name(permission), path);
 }

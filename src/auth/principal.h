@@ -32,13 +32,13 @@ struct Principal {
   std::vector<Grant> grants;
 
   // `path` must be canonical.
-  bool allows(Permission permission, std::string_view path = "/") const;
+  bool has_permission(Permission permission, std::string_view path = "/") const;
   // True if `permission` is granted on some path.
   bool allows_anywhere(Permission permission) const;
   // True if `permission` is granted on `directory` or on a path below it, as needed to create or stat an ancestor.
   bool allows_at_or_below(Permission permission, std::string_view directory) const;
   // Like allows, but returns permission_denied.
-  Status require(Permission permission, std::string_view path = "/") const;
+  Status require_permission(Permission permission, std::string_view path = "/") const;
 };
 
 // Parses a `scope` claim, whose paths are relative to `base_directory`. Ignores unknown scopes. Returns

@@ -24,7 +24,7 @@ TEST(PrincipalTest, EachScopeGrantsExactlyItsPermissions) {
     std::string names;
     for (int index = 0; index < static_cast<int>(Permission::authenticated); ++index) {
       const auto permission = static_cast<Permission>(index);
-      if (create_principal(scopes).allows(permission, "/a")) names += std::string(get_name(permission)) + " ";
+      if (create_principal(scopes).has_permission(permission, "/a")) names += std::string(get_name(permission)) + " ";
     }
     EXPECT_EQ(names, expected_names) << scopes;
   }
@@ -32,9 +32,10 @@ TEST(PrincipalTest, EachScopeGrantsExactlyItsPermissions) {
 
 TEST(PrincipalTest, ScopesCoverWholeComponentsBelowTheBaseDirectory) {
   const Principal principal = create_principal("storage.read:/a%20b/", "/vo");
-  EXPECT_TRUE(principal.allows(Permission::read, "/vo/a b"));
-  EXPECT_TRUE(principal.allows(Permission::read, "/vo/a b/c"));
-  for (const char* path : {"/vo/a bc", "/vo", "/a b", "/"}) EXPECT_FALSE(principal.require(Permission::read, path));
+  EXPECT_TRUE(principal.has_permission(Permission::read, "/vo/a b"));
+  EXPECT_TRUE(principal.has_permission(Permission::read, "/vo/a b/c"));
+  for (const char* path : {"/vo/a bc", "/vo", "/a b", "/"})
+    EXPECT_FALSE(principal.require_permission(Permission::read, path));
   EXPECT_TRUE(principal.allows_at_or_below(Permission::read, "/vo"));
   EXPECT_FALSE(principal.allows_at_or_below(Permission::read, "/vo/a"));
   EXPECT_TRUE(principal.allows_anywhere(Permission::read));

@@ -170,7 +170,7 @@ class JwtAuthority final : public TokenAuthority {
     const bool is_own_issuer = claims.iss == own_issuer_.issuer;
     const auto outside_issuer = issuers_.find(claims.iss);
     if (!is_own_issuer && outside_issuer == issuers_.end()) return reject_token("unknown issuer");
-    const IssuerConfig& issuer = is_own_issuer ? own_issuer_ : outside_issuer->second.config();
+    const IssuerConfig& issuer = is_own_issuer ? own_issuer_ : outside_issuer->second.get_config();
     const PublicKey key = is_own_issuer ? public_key_ : FTA_TRY(outside_issuer->second.find_key(header.kid));
     if (header.alg != key.algorithm) return reject_token(fmt::format("alg must be {}", key.algorithm));
     if (!has_valid_signature(token, key)) return reject_token("wrong signature");
@@ -214,7 +214,7 @@ Result<std::unique_ptr<TokenAuthority>> TokenAuthority::load(const ClusterConfig
   return std::make_unique<JwtAuthority>(config.cluster_id, std::move(private_key), std::move(public_key), issuers);
 }
 
-Result<std::shared_ptr<const Principal>> TokenAuthority::authenticate(std::string_view authorization) const {
+Result<std::shared_ptr<const Principal>> TokenAuthority::authenticate_bearer(std::string_view authorization) const {
   constexpr std::string_view kScheme = "Bearer ";
   if (authorization.size() <= kScheme.size() || strncasecmp(authorization.data(), "Bearer ", kScheme.size()) != 0) {
     return make_error(ErrorCode::unauthenticated, "the request needs the header 'Authorization: Bearer TOKEN'");

@@ -32,7 +32,7 @@ class TokenAuthority {
   // Returns `unauthenticated` with the cause for an invalid token.
   virtual Result<std::shared_ptr<const Principal>> verify_token(std::string_view token) const = 0;
   // Verifies the value of an Authorization header.
-  Result<std::shared_ptr<const Principal>> authenticate(std::string_view authorization) const;
+  Result<std::shared_ptr<const Principal>> authenticate_bearer(std::string_view authorization) const;
 
   // Returns a URL-safe value for a query parameter that authorizes `method` on `resource` for `lifetime_s`. `resource`
   // is any text that contains everything the receiver relies on.

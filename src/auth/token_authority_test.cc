@@ -106,11 +106,11 @@ class TokenTest : public testing::Test {
 TEST_F(TokenTest, AnotherNodeVerifiesOwnTokens) {
   const std::string token = authority->create_token({"node:a", "fta.internal", std::nullopt}).value();
   ASSERT_TRUE(create_signing_key(config.secrets_directory));
-  const auto principal = TokenAuthority::load(config).value()->authenticate("bearer " + token).value();
+  const auto principal = TokenAuthority::load(config).value()->authenticate_bearer("bearer " + token).value();
   EXPECT_EQ(principal->subject, "node:a");
-  EXPECT_TRUE(principal->allows(Permission::internal));
-  EXPECT_FALSE(authority->authenticate("Basic " + token));
-  EXPECT_FALSE(authority->authenticate(""));
+  EXPECT_TRUE(principal->has_permission(Permission::internal));
+  EXPECT_FALSE(authority->authenticate_bearer("Basic " + token));
+  EXPECT_FALSE(authority->authenticate_bearer(""));
 }
 
 // About one signature in 128 has an R or S with a leading zero byte.
@@ -136,13 +136,13 @@ TEST_F(TokenTest, ACachedTokenExpires) {
 TEST_F(TokenTest, ConfinesOutsideIssuers) {
   const auto principal = authority->verify_token(create_outside_token({{"aud", json::array{"x", "archive"}}})).value();
   EXPECT_EQ(principal->subject, "https://issuer.invalid#user");
-  EXPECT_TRUE(principal->allows(Permission::read, "/vo/a/file"));
-  EXPECT_FALSE(principal->allows(Permission::read, "/a/file"));
-  EXPECT_FALSE(principal->allows(Permission::admin));
+  EXPECT_TRUE(principal->has_permission(Permission::read, "/vo/a/file"));
+  EXPECT_FALSE(principal->has_permission(Permission::read, "/a/file"));
+  EXPECT_FALSE(principal->has_permission(Permission::admin));
   load_authority({{"allow_admin", true}});
   const auto administrator = authority->verify_token(create_outside_token()).value();
-  EXPECT_TRUE(administrator->allows(Permission::admin));
-  EXPECT_FALSE(administrator->allows(Permission::internal));
+  EXPECT_TRUE(administrator->has_permission(Permission::admin));
+  EXPECT_FALSE(administrator->has_permission(Permission::internal));
 }
 
 TEST_F(TokenTest, RejectsInvalidClaims) {
@@ -211,7 +211,7 @@ TEST_F(TokenTest, DownloadsKeysOnlyFromATrustedServer) {
   const http::Response keys{.body = read_file(get_path("jwks.json")).value()};
   const auto server =
       http::Server::start({.tls_certificate_file = get_path("tls.pem"), .tls_key_file = get_path("tls.key")},
-                          [&](http::Exchange& exchange) { return exchange.respond(keys); })
+                          [&](http::Exchange& exchange) { return exchange.send_response(keys); })
           .value();
   const std::string url = fmt::format("https://127.0.0.1:{}/keys", server->get_port());
   load_authority({{"jwks", url}});

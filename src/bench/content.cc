@@ -30,7 +30,7 @@ void generate_content(int64_t seed, int64_t offset, std::span<char> buffer) {
   if (!buffer.empty()) write_word(0, buffer.size());
 }
 
-bool ContentMatcher::compare(int64_t offset, std::string_view data) {
+bool ContentMatcher::compare_bytes(int64_t offset, std::string_view data) {
   if (offset == 0) {
     matches_ = candidates_;
   } else if (offset != compared_bytes_) {

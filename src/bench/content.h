@@ -22,7 +22,7 @@ class ContentMatcher {
   explicit ContentMatcher(std::vector<Content> candidates) : candidates_(std::move(candidates)) {}
 
   // Takes consecutive parts; offset 0 starts again. Returns false if no candidate begins with the bytes so far.
-  bool compare(int64_t offset, std::string_view data);
+  bool compare_bytes(int64_t offset, std::string_view data);
 
   // Returns the seeds of the candidates that equal a download that has ended after `size` bytes.
   std::vector<int64_t> get_matching_seeds(int64_t size) const;

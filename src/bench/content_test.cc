@@ -24,9 +24,9 @@ TEST(Content, EveryRangeAgreesWithTheWholeFile) {
 
 TEST(ContentMatcher, IdentifiesTheVersionAlsoAfterARestart) {
   ContentMatcher matcher({{1, 100}, {2, 100}});
-  EXPECT_TRUE(matcher.compare(0, make_content(1, 0, 30)));
-  EXPECT_TRUE(matcher.compare(0, make_content(2, 0, 33)));
-  EXPECT_TRUE(matcher.compare(33, make_content(2, 33, 67)));
+  EXPECT_TRUE(matcher.compare_bytes(0, make_content(1, 0, 30)));
+  EXPECT_TRUE(matcher.compare_bytes(0, make_content(2, 0, 33)));
+  EXPECT_TRUE(matcher.compare_bytes(33, make_content(2, 33, 67)));
   EXPECT_THAT(matcher.get_matching_seeds(100), ElementsAre(2));
 }
 
@@ -37,15 +37,15 @@ TEST(ContentMatcher, RejectsFlippedMixedSkippedAndExtraBytes) {
       {50, flipped}, {50, make_content(2, 50, 50)}, {60, make_content(1, 60, 40)}, {50, make_content(1, 50, 51)}};
   for (const auto& [offset, data] : second_parts) {
     ContentMatcher matcher({{1, 100}, {2, 100}});
-    EXPECT_TRUE(matcher.compare(0, make_content(1, 0, 50)));
-    EXPECT_FALSE(matcher.compare(offset, data));
+    EXPECT_TRUE(matcher.compare_bytes(0, make_content(1, 0, 50)));
+    EXPECT_FALSE(matcher.compare_bytes(offset, data));
   }
 }
 
 TEST(ContentMatcher, PartialDownloadMatchesNothing) {
   ContentMatcher matcher({{1, 100}});
   EXPECT_THAT(matcher.get_matching_seeds(0), IsEmpty());
-  EXPECT_TRUE(matcher.compare(0, make_content(1, 0, 99)));
+  EXPECT_TRUE(matcher.compare_bytes(0, make_content(1, 0, 99)));
   EXPECT_THAT(matcher.get_matching_seeds(99), IsEmpty());
   EXPECT_THAT(matcher.get_matching_seeds(100), IsEmpty());
   EXPECT_THAT(ContentMatcher({{1, 100}, {2, 0}}).get_matching_seeds(0), ElementsAre(2));

@@ -112,7 +112,7 @@ const FileVersion* History::find_live_version(std::string_view path, Interval in
   return nullptr;
 }
 
-void History::judge_read(std::string_view path, Interval interval, std::span<const int64_t> seeds) const {
+void History::check_read(std::string_view path, Interval interval, std::span<const int64_t> seeds) const {
   if (seeds.empty()) {
     recorder_.add_violation({"wrong_bytes", std::string(path), "a read differs from every file written to this path"});
     return;
@@ -124,7 +124,7 @@ void History::judge_read(std::string_view path, Interval interval, std::span<con
                            fmt::format("a read returned the file of line {}, which was deleted or refused", seeds[0])});
 }
 
-void History::judge_presence(std::string_view path, Interval interval, std::string_view source,
+void History::check_presence(std::string_view path, Interval interval, std::string_view source,
                              const Operation* ignored_put) const {
   for (const FileVersion& version : find_versions(path)) {
     if ((ignored_put == nullptr || version.put != ignored_put) && may_exist(version, interval)) return;
@@ -133,7 +133,7 @@ void History::judge_presence(std::string_view path, Interval interval, std::stri
                            fmt::format("{} found a file, but each one was deleted or refused", source)});
 }
 
-void History::judge_absence(std::string_view path, Interval interval, std::string_view source,
+void History::check_absence(std::string_view path, Interval interval, std::string_view source,
                             const Operation* ignored_delete) const {
   if (const FileVersion* live = find_live_version(path, interval, ignored_delete)) {
     recorder_.add_violation(
@@ -142,9 +142,9 @@ void History::judge_absence(std::string_view path, Interval interval, std::strin
   }
 }
 
-void History::judge_directory_absence(const Operation& delete_prefix, Interval interval) const {
+void History::check_directory_absence(const Operation& delete_prefix, Interval interval) const {
   for (const FileVersion& version : find_versions_below(delete_prefix.paths.front())) {
-    judge_absence(version.path, interval, "the delete of its directory", &delete_prefix);
+    check_absence(version.path, interval, "the delete of its directory", &delete_prefix);
   }
 }
 

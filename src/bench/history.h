@@ -36,7 +36,7 @@ class History {
   History(const Trace& trace, Recorder& recorder);
 
   // Sorted by path.
-  const std::vector<FileVersion>& versions() const { return versions_; }
+  const std::vector<FileVersion>& get_versions() const { return versions_; }
   std::span<const FileVersion> find_versions(std::string_view path) const;
 
   // For puts and deletes. An operation that is never acknowledged can take effect at any time after its start.
@@ -56,15 +56,15 @@ class History {
                                        const Operation* ignored_delete = nullptr) const;
 
   // A read succeeded with bytes that equal the contents of `seeds`. Violations: wrong_bytes, read_after_delete.
-  void judge_read(std::string_view path, Interval interval, std::span<const int64_t> seeds) const;
+  void check_read(std::string_view path, Interval interval, std::span<const int64_t> seeds) const;
   // `source` answered that a file exists, other than that of `ignored_put`. Violation: deleted_file_present.
-  void judge_presence(std::string_view path, Interval interval, std::string_view source,
+  void check_presence(std::string_view path, Interval interval, std::string_view source,
                       const Operation* ignored_put = nullptr) const;
   // `source` answered that no file exists. Violation: file_missing.
-  void judge_absence(std::string_view path, Interval interval, std::string_view source,
+  void check_absence(std::string_view path, Interval interval, std::string_view source,
                      const Operation* ignored_delete = nullptr) const;
   // The delete of a directory answered that it does not exist.
-  void judge_directory_absence(const Operation& delete_prefix, Interval interval) const;
+  void check_directory_absence(const Operation& delete_prefix, Interval interval) const;
 
  private:
   std::span<const FileVersion> find_versions_below(std::string_view directory) const;

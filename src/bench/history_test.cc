@@ -29,8 +29,8 @@ struct HistoryTest : testing::Test {
     history.record_acknowledgement(operation, end_s);
   }
 
-  void judge_read(const Operation& put, Interval interval) {
-    history.judge_read("/d/f", interval, std::span(&put.line_number, 1));
+  void check_read(const Operation& put, Interval interval) {
+    history.check_read("/d/f", interval, std::span(&put.line_number, 1));
   }
 
   // Returns the kinds of the violations since the previous call.
@@ -54,31 +54,31 @@ struct HistoryTest : testing::Test {
 TEST_F(HistoryTest, ReadMayOverlapADeleteButNotFollowIt) {
   run_operation(first_put, 10, 11);
   run_operation(delete_file, 20, 22);
-  judge_read(first_put, {21, 30});
-  history.judge_presence("/d/f", {21, 30}, "test");
+  check_read(first_put, {21, 30});
+  history.check_presence("/d/f", {21, 30}, "test");
   EXPECT_THAT(take_violations(), IsEmpty());
-  judge_read(first_put, {23, 30});
-  history.judge_presence("/d/f", {23, 30}, "test");
+  check_read(first_put, {23, 30});
+  history.check_presence("/d/f", {23, 30}, "test");
   EXPECT_THAT(take_violations(), ElementsAre("read_after_delete", "deleted_file_present"));
 }
 
 TEST_F(HistoryTest, AbsenceNeedsADeleteOrAnUnfinishedPut) {
   run_operation(first_put, 10, 11);
   run_operation(delete_file, 20, 22);
-  history.judge_absence("/d/f", {10.5, 12}, "test");
-  history.judge_absence("/d/f", {19, 21}, "test");
-  history.judge_absence("/never/written", {19, 21}, "test");
+  history.check_absence("/d/f", {10.5, 12}, "test");
+  history.check_absence("/d/f", {19, 21}, "test");
+  history.check_absence("/never/written", {19, 21}, "test");
   EXPECT_THAT(take_violations(), IsEmpty());
-  history.judge_absence("/d/f", {12, 19}, "test");
-  history.judge_absence("/d/f", {20, 22}, "the delete itself", &delete_file);
+  history.check_absence("/d/f", {12, 19}, "test");
+  history.check_absence("/d/f", {20, 22}, "the delete itself", &delete_file);
   EXPECT_THAT(take_violations(), ElementsAre("file_missing", "file_missing"));
 }
 
 TEST_F(HistoryTest, PutThatOverlapsADeleteMayGoEitherWay) {
   run_operation(delete_file, 10, 12);
   run_operation(first_put, 9, 13);
-  judge_read(first_put, {20, 21});
-  history.judge_absence("/d/f", {22, 23}, "test");
+  check_read(first_put, {20, 21});
+  history.check_absence("/d/f", {22, 23}, "test");
   EXPECT_THAT(take_violations(), IsEmpty());
 }
 
@@ -86,43 +86,43 @@ TEST_F(HistoryTest, RecreatedPathMustReturnTheNewFile) {
   run_operation(first_put, 10, 11);
   history.record_start(delete_file, 20);
   run_operation(second_put, 21, 22);
-  judge_read(second_put, {23, 24});
+  check_read(second_put, {23, 24});
   EXPECT_THAT(take_violations(), IsEmpty());
-  judge_read(first_put, {23, 24});
+  check_read(first_put, {23, 24});
   EXPECT_THAT(take_violations(), ElementsAre("read_after_delete"));
 }
 
 TEST_F(HistoryTest, EarlierDeleteDoesNotExplainAbsence) {
   run_operation(delete_file, 10, 11);
   run_operation(second_put, 12, 13);
-  history.judge_absence("/d/f", {14, 15}, "test");
+  history.check_absence("/d/f", {14, 15}, "test");
   EXPECT_THAT(take_violations(), ElementsAre("file_missing"));
 }
 
 TEST_F(HistoryTest, DirectoryDeleteCoversWholeComponentsOnly) {
   run_operation(delete_directory, 10, 11);
-  history.judge_absence("/d/old", {12, 13}, "test");
+  history.check_absence("/d/old", {12, 13}, "test");
   EXPECT_THAT(take_violations(), IsEmpty());
-  history.judge_read("/d/old", {12, 13}, std::span(&kPreloadSeed, 1));
-  history.judge_absence("/d2/old", {12, 13}, "test");
-  history.judge_directory_absence(delete_directory, {10, 11});
+  history.check_read("/d/old", {12, 13}, std::span(&kPreloadSeed, 1));
+  history.check_absence("/d2/old", {12, 13}, "test");
+  history.check_directory_absence(delete_directory, {10, 11});
   EXPECT_THAT(take_violations(), ElementsAre("read_after_delete", "file_missing", "file_missing"));
 }
 
 TEST_F(HistoryTest, UnknownOutcomeAllowsBothAnswersAndRefusalOnlyAbsence) {
   history.record_start(first_put, 10);
   run_operation(delete_file, 20, 21);
-  judge_read(first_put, {30, 31});
-  history.judge_absence("/d/f", {30, 31}, "test");
+  check_read(first_put, {30, 31});
+  history.check_absence("/d/f", {30, 31}, "test");
   EXPECT_THAT(take_violations(), IsEmpty());
   history.record_refusal(first_put);
-  judge_read(first_put, {32, 33});
+  check_read(first_put, {32, 33});
   EXPECT_THAT(take_violations(), ElementsAre("read_after_delete"));
 }
 
 TEST_F(HistoryTest, FlagsWrongBytesAndReplacement) {
   run_operation(first_put, 10, 11);
-  history.judge_read("/d/f", {12, 13}, {});
+  history.check_read("/d/f", {12, 13}, {});
   run_operation(second_put, 14, 15);
   EXPECT_THAT(take_violations(), ElementsAre("wrong_bytes", "put_replaced_live_file"));
 }

@@ -27,17 +27,17 @@ Status delete_directory(client::Client& client, const std::string& path, const c
 }
 
 Status send_delete(LoadRun& run, const Operation& deletion) {
-  const Testbed& testbed = run.testbed();
+  const Testbed& testbed = run.get_testbed();
   const client::CallOptions options = run.make_call_options(deletion, deletion.kind);
   const double start_s = get_monotonic_s();
   testbed.history.record_start(deletion, start_s);
   if (deletion.kind == OperationKind::delete_paths) {
     for (const std::string& path : FTA_TRY(testbed.client.delete_files(deletion.paths, options)).not_found) {
-      testbed.history.judge_absence(path, {start_s, get_monotonic_s()}, "a delete", &deletion);
+      testbed.history.check_absence(path, {start_s, get_monotonic_s()}, "a delete", &deletion);
     }
   } else if (Status status = delete_directory(testbed.client, deletion.paths.front(), options); !status) {
     if (status.error().code != ErrorCode::not_found) return status;
-    testbed.history.judge_directory_absence(deletion, {start_s, get_monotonic_s()});
+    testbed.history.check_directory_absence(deletion, {start_s, get_monotonic_s()});
   }
   testbed.history.record_acknowledgement(deletion, get_monotonic_s());
   run.record_delete(deletion);
@@ -45,17 +45,17 @@ Status send_delete(LoadRun& run, const Operation& deletion) {
 }
 
 void kill_and_restart(LoadRun& run, const Operation& kill) {
-  const Result<std::string> name = kill_busiest_node(run.testbed(), kill.role);
+  const Result<std::string> name = kill_busiest_node(run.get_testbed(), kill.role);
   if (!name) return run.fail_items(kill, name.error());
   if (name->empty()) {
     spdlog::warn("line {}: every {} node is already down", kill.line_number, get_name(kill.role));
     return run.finish_item(kill);
   }
   spdlog::info("killed {} for {:g} s", *name, kill.restart_after_s);
-  run.testbed().recorder.add_count("killed_nodes");
-  run.kill_pool().schedule(get_monotonic_s() + kill.restart_after_s, [&run, &kill, name = *name] {
+  run.get_testbed().recorder.add_count("killed_nodes");
+  run.get_kill_pool().schedule_task(get_monotonic_s() + kill.restart_after_s, [&run, &kill, name = *name] {
     spdlog::info("restarting {}", name);
-    finish_operation(run, kill, cluster::start_node(run.testbed().directory, name));
+    finish_operation(run, kill, cluster::start_node(run.get_testbed().directory, name));
   });
 }
 
@@ -63,21 +63,23 @@ void schedule_operation(LoadRun& run, PutFlow& puts, ReadFlow& reads, const Oper
   const double due_s = run.get_due_s(operation);
   switch (operation.kind) {
     case OperationKind::put:
-      return run.put_pool().schedule(due_s, [&] { puts.send_put(operation); });
+      return run.get_put_pool().schedule_task(due_s, [&] { puts.send_put(operation); });
     case OperationKind::recall:
-      return run.poll_pool().schedule(due_s, [&] { reads.send_recall(operation); });
+      return run.get_poll_pool().schedule_task(due_s, [&] { reads.send_recall(operation); });
     case OperationKind::get:
-      return run.read_pool().schedule(due_s, [&] { reads.send_get(operation); });
+      return run.get_read_pool().schedule_task(due_s, [&] { reads.send_get(operation); });
     case OperationKind::delete_paths:
     case OperationKind::delete_prefix:
-      return run.delete_pool().schedule(due_s, [&] { finish_operation(run, operation, send_delete(run, operation)); });
+      return run.get_delete_pool().schedule_task(
+          due_s, [&] { finish_operation(run, operation, send_delete(run, operation)); });
     case OperationKind::set_drives_up:
-      return run.drive_pool().schedule(due_s, [&] {
+      return run.get_drive_pool().schedule_task(due_s, [&] {
         spdlog::info("setting {} drives up", operation.drive_count);
-        finish_operation(run, operation, set_drives_up(run.testbed(), operation.drive_count, run.make_call_options()));
+        finish_operation(run, operation,
+                         set_drives_up(run.get_testbed(), operation.drive_count, run.make_call_options()));
       });
     case OperationKind::kill:
-      return run.kill_pool().schedule(due_s, [&] { kill_and_restart(run, operation); });
+      return run.get_kill_pool().schedule_task(due_s, [&] { kill_and_restart(run, operation); });
   }
 }
 
@@ -88,7 +90,7 @@ Result<LoadOutcome> generate_load(const Testbed& testbed, std::span<const Operat
   PutFlow puts(run);
   ReadFlow reads(run);
   for (const Operation& operation : operations) schedule_operation(run, puts, reads, operation);
-  LoadOutcome outcome = run.wait();
+  LoadOutcome outcome = run.wait_for_outcome();
   if (testbed.stop.stop_requested()) return make_error(ErrorCode::cancelled, "interrupted");
   return outcome;
 }

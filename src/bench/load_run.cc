@@ -95,7 +95,7 @@ void LoadRun::fail_items(const Operation& operation, const Error& error, int64_t
       fmt::format("{} failed: {}: {}", describe_operation(operation), get_name(error.code), error.message));
 }
 
-LoadOutcome LoadRun::wait() {
+LoadOutcome LoadRun::wait_for_outcome() {
   const auto is_running = [&] {
     const std::lock_guard lock(mutex_);
     return pending_count_ > 0 && get_monotonic_s() < last_progress_s_ + testbed_.stall_timeout_s;

@@ -14,7 +14,7 @@ class LoadRun {
  public:
   LoadRun(const Testbed& testbed, std::span<const Operation> operations, UserTokens tokens);
 
-  const Testbed& testbed() const { return testbed_; }
+  const Testbed& get_testbed() const { return testbed_; }
   double get_due_s(const Operation& operation) const { return start_s_ + operation.time_s; }
 
   // Options that retry until the run stops, with the admin token or with the user's token for `kind`.
@@ -22,12 +22,12 @@ class LoadRun {
   client::CallOptions make_call_options(const Operation& operation, OperationKind kind) const;
 
   // Each kind of request has its own threads, so that a backlog of one delays no other.
-  TaskPool& put_pool() { return put_pool_; }
-  TaskPool& read_pool() { return read_pool_; }
-  TaskPool& poll_pool() { return poll_pool_; }
-  TaskPool& delete_pool() { return delete_pool_; }
-  TaskPool& drive_pool() { return drive_pool_; }
-  TaskPool& kill_pool() { return kill_pool_; }
+  TaskPool& get_put_pool() { return put_pool_; }
+  TaskPool& get_read_pool() { return read_pool_; }
+  TaskPool& get_poll_pool() { return poll_pool_; }
+  TaskPool& get_delete_pool() { return delete_pool_; }
+  TaskPool& get_drive_pool() { return drive_pool_; }
+  TaskPool& get_kill_pool() { return kill_pool_; }
 
   // Each ends a wait now.
   void record_put(const Operation& put);
@@ -41,7 +41,7 @@ class LoadRun {
   void fail_items(const Operation& operation, const Error& error, int64_t item_count = 1);
 
   // Returns when no item is pending or progress has stalled, and no task is running.
-  LoadOutcome wait();
+  LoadOutcome wait_for_outcome();
 
  private:
   struct Progress {

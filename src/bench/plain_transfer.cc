@@ -35,7 +35,7 @@ Status put_plain_file(const http::Client& client, const std::string& endpoint, c
 Result<int64_t> get_plain_file(const http::Client& client, const std::string& endpoint,
                                const client::Download& download) {
   const auto stream = FTA_TRY(client.open_download({.url = endpoint + http::encode_path(download.path)}));
-  FTA_TRY(check_success(stream->head()));
+  FTA_TRY(check_success(stream->get_head()));
   std::string block(kBlockBytes, '\0');
   int64_t offset = 0;
   while (const size_t byte_count = FTA_TRY(stream->read(block))) {

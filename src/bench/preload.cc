@@ -96,7 +96,7 @@ Status write_group(const Testbed& testbed, const TapeGroup& group, IdGenerator& 
   }
   for (const Preload* file : group.files) {
     if (testbed.stop.stop_requested()) return make_error(ErrorCode::cancelled, "interrupted");
-    tape::FileHeader header{ids.generate<FileId>(), file->size, compute_content_adler32(*file), 0, file->path};
+    tape::FileHeader header{ids.generate_id<FileId>(), file->size, compute_content_adler32(*file), 0, file->path};
     import.files.emplace_back();
     for (tape::CartridgeWriter& writer : writers) {
       ++header.copy_number;

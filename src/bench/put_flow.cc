@@ -18,8 +18,8 @@ double get_backoff_s(const Operation& put, int retry_count) {
 
 }  // namespace
 
-PutFlow::PutFlow(LoadRun& run) : run_(run), testbed_(run.testbed()) {
-  run_.poll_pool().schedule(get_monotonic_s(), [this] { poll_unarchived_files(); });
+PutFlow::PutFlow(LoadRun& run) : run_(run), testbed_(run.get_testbed()) {
+  run_.get_poll_pool().schedule_task(get_monotonic_s(), [this] { poll_unarchived_files(); });
 }
 
 void PutFlow::send_put(const Operation& put, int retry_count) {
@@ -60,15 +60,17 @@ void PutFlow::handle_refusal(const Operation& put, const Error& error, Interval 
   const History& history = testbed_.history;
   const bool is_conflict = error.code == ErrorCode::already_exists;
   if (!error.is_retryable() && !is_conflict) return run_.fail_items(put, error);
-  if (is_conflict) history.judge_presence(put.paths.front(), attempt, "a put", &put);
+  if (is_conflict) history.check_presence(put.paths.front(), attempt, "a put", &put);
   if (history.is_superseded(put)) {
     testbed_.recorder.add_count("abandoned_puts");
   } else if (error.is_retryable() || history.has_pending_earlier_delete(put, attempt.start_s)) {
-    return run_.put_pool().schedule(attempt.end_s + get_backoff_s(put, retry_count), [this, &put, retry_count] {
-      if (!testbed_.history.is_superseded(put)) return send_put(put, retry_count + 1);
-      testbed_.recorder.add_count("abandoned_puts");
-      run_.finish_item(put);
-    });
+    return run_.get_put_pool().schedule_task(attempt.end_s + get_backoff_s(put, retry_count),
+                                             [this, &put, retry_count] {
+                                               if (!testbed_.history.is_superseded(put))
+                                                 return send_put(put, retry_count + 1);
+                                               testbed_.recorder.add_count("abandoned_puts");
+                                               run_.finish_item(put);
+                                             });
   } else {
     testbed_.recorder.add_count("puts_to_live_path");
   }
@@ -97,16 +99,17 @@ void PutFlow::poll_unarchived_files() {
       unarchived_puts_.push_back(puts[index]);
     }
   }
-  run_.poll_pool().schedule(poll.end_s + get_poll_interval_s(std::ssize(puts)), [this] { poll_unarchived_files(); });
+  run_.get_poll_pool().schedule_task(poll.end_s + get_poll_interval_s(std::ssize(puts)),
+                                     [this] { poll_unarchived_files(); });
 }
 
 bool PutFlow::handle_locality(const Operation& put, std::optional<catalog::Locality> locality, Interval poll) {
   const std::string& path = put.paths.front();
   if (!locality) {
-    testbed_.history.judge_absence(path, poll, "archiveinfo");
+    testbed_.history.check_absence(path, poll, "archiveinfo");
     return true;
   }
-  testbed_.history.judge_presence(path, poll, "archiveinfo");
+  testbed_.history.check_presence(path, poll, "archiveinfo");
   if (!testbed_.history.may_exist(put, poll)) return true;  // The answer is about a newer file.
   if (locality == catalog::Locality::lost) {
     testbed_.recorder.add_violation({"file_lost", path, "archiveinfo reports an acknowledged file as LOST"});

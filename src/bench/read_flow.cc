@@ -49,7 +49,7 @@ void ReadFlow::stage_files(const Operation& recall, std::span<const std::string>
     request->waiting_files[paths[index]] = may_hit && is_on_disk(localities->at(index));
   }
   polled_file_count_ += request->file_count;
-  run_.poll_pool().schedule(get_monotonic_s(), [this, request] { poll_request(request); });
+  run_.get_poll_pool().schedule_task(get_monotonic_s(), [this, request] { poll_request(request); });
 }
 
 void ReadFlow::poll_request(const std::shared_ptr<StageRequest>& request) {
@@ -71,8 +71,8 @@ void ReadFlow::poll_request(const std::shared_ptr<StageRequest>& request) {
     polled_file_count_ -= request->file_count;
     return;
   }
-  run_.poll_pool().schedule(get_monotonic_s() + get_poll_interval_s(polled_file_count_),
-                            [this, request] { poll_request(request); });
+  run_.get_poll_pool().schedule_task(get_monotonic_s() + get_poll_interval_s(polled_file_count_),
+                                     [this, request] { poll_request(request); });
 }
 
 // A read follows a failure too: it tells a missing file from an empty one, and from one that can be staged again.
@@ -89,7 +89,7 @@ void ReadFlow::handle_finished_file(const std::shared_ptr<StageRequest>& request
     }
     is_buffer_hit = true;  // If the read succeeds, no tape was involved.
   }
-  run_.read_pool().schedule(
+  run_.get_read_pool().schedule_task(
       now_s, [this, request, path = file.path, is_buffer_hit] { read_staged_file(*request, path, is_buffer_hit); });
 }
 
@@ -102,8 +102,8 @@ void ReadFlow::read_staged_file(const StageRequest& request, const std::string& 
   if (!outcome || !release) return run_.fail_items(recall, outcome ? release.error() : outcome.error());
   if (outcome != ReadOutcome::not_on_disk) return run_.finish_item(recall);
   testbed_.recorder.add_count("restaged_files");
-  run_.poll_pool().schedule(get_monotonic_s() + kRestageDelayS,
-                            [this, &recall, path] { stage_files(recall, std::span(&path, 1), false); });
+  run_.get_poll_pool().schedule_task(get_monotonic_s() + kRestageDelayS,
+                                     [this, &recall, path] { stage_files(recall, std::span(&path, 1), false); });
 }
 
 void ReadFlow::send_get(const Operation& get) {
@@ -120,7 +120,7 @@ Result<ReadFlow::ReadOutcome> ReadFlow::read_file(const Operation& operation, co
   ContentMatcher matcher(std::move(candidates));
   bool has_wrong_bytes = false;  // In any attempt, even if the client would discard it.
   const auto sink = [&](int64_t offset, std::string_view data) -> Status {
-    has_wrong_bytes = !matcher.compare(offset, data) && !data.empty();
+    has_wrong_bytes = !matcher.compare_bytes(offset, data) && !data.empty();
     if (has_wrong_bytes) return make_error(ErrorCode::digest_mismatch, "wrong bytes after offset {}", offset);
     return {};
   };
@@ -134,18 +134,18 @@ Result<ReadFlow::ReadOutcome> ReadFlow::read_file(const Operation& operation, co
   const Result<client::FileDigest> digest = testbed_.client.get_file({.path = path, .sink = sink}, options);
   attempt.end_s = get_monotonic_s();
   if (digest || has_wrong_bytes) {
-    history.judge_read(path, attempt,
+    history.check_read(path, attempt,
                        has_wrong_bytes ? std::vector<int64_t>() : matcher.get_matching_seeds(digest->size));
     testbed_.recorder.add_count("compared_files");
     return ReadOutcome::read;
   }
   const Error& error = digest.error();
   if (error.code == ErrorCode::not_on_disk) {
-    history.judge_presence(path, attempt, "a read");
+    history.check_presence(path, attempt, "a read");
     return ReadOutcome::not_on_disk;
   }
   if (error.code == ErrorCode::not_found || error.code == ErrorCode::is_a_directory) {
-    history.judge_absence(path, attempt, "a read");
+    history.check_absence(path, attempt, "a read");
     return ReadOutcome::absent;
   }
   if (!error.is_retryable() && error.code != ErrorCode::cancelled) {

@@ -10,7 +10,7 @@ namespace fta::bench {
 // Stages, polls, reads, compares and releases files. Thread-safe.
 class ReadFlow {
  public:
-  explicit ReadFlow(LoadRun& run) : run_(run), testbed_(run.testbed()) {}
+  explicit ReadFlow(LoadRun& run) : run_(run), testbed_(run.get_testbed()) {}
 
   void send_recall(const Operation& recall);
   // A file that is not on disk ends the operation: without the stage scope, no retry could change that.

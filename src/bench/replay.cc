@@ -26,7 +26,7 @@ double compute_stall_timeout_s(const Trace& trace, const Settings& settings) {
 }
 
 // The nodes' counters reach the catalog with their heartbeats, and deletes become dead bytes when they are purged.
-Result<catalog::ClusterStatus> sample_settled_status(const Testbed& testbed, StatusMonitor& monitor) {
+Result<catalog::ClusterStatus> sample_stable_status(const Testbed& testbed, StatusMonitor& monitor) {
   const double deadline_s = get_monotonic_s() + testbed.stall_timeout_s;
   sleep_for(1.5 * testbed.config.settings.heartbeat_interval_s, testbed.stop);
   catalog::ClusterStatus status = FTA_TRY(monitor.sample_status(testbed.stop));
@@ -84,9 +84,9 @@ Result<Report> run_phases(const Testbed& testbed, const Trace& trace, const Repl
   const double last_time_s = trace.operations.empty() ? 0 : trace.operations.back().time_s;
   spdlog::info("Replaying {} operations over {:.0f} s", trace.operations.size(), last_time_s);
   StatusMonitor monitor(testbed, options.progress_interval_s);
-  const catalog::ClusterStatus before = FTA_TRY(sample_settled_status(testbed, monitor));
+  const catalog::ClusterStatus before = FTA_TRY(sample_stable_status(testbed, monitor));
   const LoadOutcome outcome = FTA_TRY(generate_load(testbed, trace.operations));
-  const Result<catalog::ClusterStatus> after = sample_settled_status(testbed, monitor);
+  const Result<catalog::ClusterStatus> after = sample_stable_status(testbed, monitor);
   if (!after) record_failure(testbed, "reading the status", after.error());
   const std::optional<double> reclaim_delay_max_s = after ? verify_cluster(testbed, options, monitor) : std::nullopt;
 

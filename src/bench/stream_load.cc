@@ -45,7 +45,7 @@ class StreamLoad {
     };
   }
 
-  StreamReport run() {
+  StreamReport run_load() {
     sleep_for(std::max(0.0, options_.start_unix_s - get_unix_time_s()), call_options_.stop);
     report_.start_unix_s = get_unix_time_s();
     start_s_ = get_monotonic_s();
@@ -157,7 +157,8 @@ class StreamLoad {
     const double start_s = get_elapsed_s();
     ContentMatcher matcher({file.content});
     const auto compare = [&](int64_t offset, std::string_view data) -> Status {
-      if (!matcher.compare(offset, data)) return make_error(ErrorCode::corrupt, "wrong bytes after offset {}", offset);
+      if (!matcher.compare_bytes(offset, data))
+        return make_error(ErrorCode::corrupt, "wrong bytes after offset {}", offset);
       count_bytes("get", std::ssize(data));
       return offset == 0 && on_first_part ? on_first_part() : Status();
     };
@@ -186,7 +187,7 @@ class StreamLoad {
       const StreamFile file = std::move(readable_.front());
       readable_.pop_front();
       lock.unlock();
-      count_error("GET " + file.path, file.is_raced ? race_archival(file) : get_file(file));
+      count_error("GET " + file.path, file.is_raced ? read_during_archival(file) : get_file(file));
       if (file.is_raced) continue;
       count_error("delete " + file.path, delete_files({file}));
       recalling_bytes_ -= file.content.size;
@@ -194,7 +195,7 @@ class StreamLoad {
   }
 
   // Stages and reads a file that was acknowledged a moment ago, and deletes it: every other one during the read.
-  Status race_archival(const StreamFile& file) {
+  Status read_during_archival(const StreamFile& file) {
     const double start_s = get_elapsed_s();
     FTA_TRY(client_.stage_files({&file.path, 1}, {}, call_options_));
     if (file.index / options_.race_interval % 2 == 0) {
@@ -338,7 +339,7 @@ Result<StreamReport> run_stream_load(StreamOptions options, const std::stop_toke
   if (!has_read_queue && options.get_stream_count > 0 && (options.existing_count <= 0 || options.keep_bytes)) {
     return reject("without recalls or races, --get-streams needs --existing-count and excludes --keep-bytes");
   }
-  return StreamLoad(options, stop).run();
+  return StreamLoad(options, stop).run_load();
 }
 
 }  // namespace fta::bench

@@ -14,7 +14,7 @@ TaskPool::TaskPool(int thread_count) {
   }
 }
 
-void TaskPool::schedule(double due_s, std::function<void()> task) {
+void TaskPool::schedule_task(double due_s, std::function<void()> task) {
   const std::lock_guard lock(tasks_mutex_);
   const auto position = tasks_.emplace(due_s, std::move(task));
   if (position == tasks_.begin()) tasks_changed_.notify_one();

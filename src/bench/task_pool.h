@@ -16,7 +16,7 @@ class TaskPool {
   ~TaskPool() { stop(); }
 
   // `due_s` is on the clock of get_monotonic_s. Tasks with equal times start in the order of the calls.
-  void schedule(double due_s, std::function<void()> task);
+  void schedule_task(double due_s, std::function<void()> task);
 
   // Waits for the running tasks. No other task starts afterwards.
   void stop();

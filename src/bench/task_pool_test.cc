@@ -14,14 +14,14 @@ TEST(TaskPool, RunsTasksInTimeOrderAndNeverEarly) {
   std::latch finished(1);
   TaskPool pool(1);
   const double due_s = get_monotonic_s() + 0.05;
-  pool.schedule(due_s + 3'600, [&] { order.push_back(3); });
-  pool.schedule(0, [&] {
-    pool.schedule(due_s, [&] {
+  pool.schedule_task(due_s + 3'600, [&] { order.push_back(3); });
+  pool.schedule_task(0, [&] {
+    pool.schedule_task(due_s, [&] {
       EXPECT_GE(get_monotonic_s(), due_s);
       order.push_back(2);
       finished.count_down();
     });
-    pool.schedule(0, [&] { order.push_back(1); });
+    pool.schedule_task(0, [&] { order.push_back(1); });
   });
   finished.wait();
   pool.stop();

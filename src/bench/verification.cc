@@ -27,7 +27,7 @@ std::vector<std::string> draw_sample(const std::vector<std::string>& paths, int6
   return sample;
 }
 
-Status pause(const Testbed& testbed) {
+Status wait_for_next_poll(const Testbed& testbed) {
   if (!sleep_for(kCheckIntervalS, testbed.stop)) return make_error(ErrorCode::cancelled, "interrupted");
   return {};
 }
@@ -40,11 +40,11 @@ Status check_paths(const Testbed& testbed, std::span<const std::string> paths, F
     const std::string& path = paths[index];
     const std::optional<catalog::Locality>& locality = localities.at(index);
     if (!locality) {
-      testbed.history.judge_absence(path, interval, "the final archiveinfo");
+      testbed.history.check_absence(path, interval, "the final archiveinfo");
       inventory.absent_paths.push_back(path);
       continue;
     }
-    testbed.history.judge_presence(path, interval, "the final archiveinfo");
+    testbed.history.check_presence(path, interval, "the final archiveinfo");
     if (locality == catalog::Locality::lost) {
       testbed.recorder.add_violation({"file_lost", path, "the final archiveinfo reports the file as LOST"});
     } else if (locality != catalog::Locality::none && testbed.history.find_versions(path).back().put != nullptr) {
@@ -60,7 +60,7 @@ Status evict_files(const Testbed& testbed, std::vector<std::string> paths) {
   double deadline_s = get_monotonic_s() + testbed.stall_timeout_s;
   while (!paths.empty()) {
     FTA_TRY(testbed.client.release_files("", paths, options));
-    FTA_TRY(pause(testbed));
+    FTA_TRY(wait_for_next_poll(testbed));
     const auto localities = FTA_TRY(testbed.client.get_localities(paths, options));
     std::vector<std::string> remaining_paths;
     for (size_t index = 0; index < paths.size(); ++index) {
@@ -105,7 +105,7 @@ Result<std::string> find_deleted_file_on_tape(const ClusterConfig& config, const
 Result<FileInventory> check_inventory(const Testbed& testbed) {
   FileInventory inventory;
   std::vector<std::string> paths;
-  for (const FileVersion& version : testbed.history.versions()) {
+  for (const FileVersion& version : testbed.history.get_versions()) {
     if (version.put != nullptr) ++inventory.put_count;
     if (!paths.empty() && paths.back() == version.path) continue;
     if (paths.size() == kLocalityBatchCount) FTA_TRY(check_paths(testbed, std::exchange(paths, {}), inventory));
@@ -155,7 +155,7 @@ Status wait_for_reclaim(const Testbed& testbed, const FileInventory& inventory, 
       testbed.recorder.add_violation({"space_not_reclaimed", "tapes", remainder});
       return {};
     }
-    FTA_TRY(pause(testbed));
+    FTA_TRY(wait_for_next_poll(testbed));
   }
 }
 
@@ -174,7 +174,7 @@ Status audit_cluster(const Testbed& testbed) {
       return {};
     }
     if (get_monotonic_s() > deadline_s) return make_error(ErrorCode::timeout, "{}", fmt::join(audit.errors, "; "));
-    FTA_TRY(pause(testbed));
+    FTA_TRY(wait_for_next_poll(testbed));
   }
 }
 

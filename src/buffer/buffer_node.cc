@@ -42,7 +42,7 @@ struct BufferNode::Parts {
 
   Status publish_replica(ReplicaId replica_id, const FileRecord& file) {
     FTA_FAULT_POINT("recall.before_publish");
-    FTA_TRY(call_until_decided(context, catalog::PublishReplica{context.membership.incarnation(), replica_id,
+    FTA_TRY(call_until_decided(context, catalog::PublishReplica{context.membership.get_incarnation(), replica_id,
                                                                 file.file_id, file.size, file.adler32}));
     FTA_FAULT_POINT("recall.after_publish");
     return {};
@@ -127,6 +127,6 @@ Result<std::unique_ptr<Upload>> BufferNode::open_upload(std::optional<int64_t> s
   return parts_->client.open_upload(size);
 }
 
-ReplicaClient& BufferNode::replica_client() { return parts_->client; }
+ReplicaClient& BufferNode::get_replica_client() { return parts_->client; }
 
 }  // namespace fta::buffer

@@ -20,7 +20,7 @@ class BufferNode {
   // reservations grow as it is written. Errors: buffer_full, too_few_nodes, too_large (no two nodes can ever hold it).
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
 
-  ReplicaClient& replica_client();
+  ReplicaClient& get_replica_client();
 
  private:
   struct Parts;

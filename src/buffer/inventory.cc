@@ -18,9 +18,9 @@ Status resolve_replicas(node::NodeContext& context, std::span<const StoredReplic
                         const std::function<void(const StoredReplica&, ReplicaState)>& visit) {
   while (!replicas.empty()) {
     const auto batch = replicas.first(std::min(kBatchSize, replicas.size()));
-    catalog::ResolveReplicas operation{context.membership.incarnation(), {}, aborts_uploads};
+    catalog::ResolveReplicas operation{context.membership.get_incarnation(), {}, aborts_uploads};
     for (const StoredReplica& replica : batch) operation.replicas.push_back(replica.key);
-    const std::vector<ReplicaState> states = FTA_TRY(context.catalog().call(operation));
+    const std::vector<ReplicaState> states = FTA_TRY(context.get_catalog().call(operation));
     for (size_t index = 0; index < batch.size(); ++index) visit(batch[index], states.at(index));
     replicas = replicas.subspan(batch.size());
   }
@@ -41,7 +41,7 @@ Status load_table(node::NodeContext& context, LocalReplicas& local) {
 
 Status report_missing_replicas(node::NodeContext& context, LocalReplicas& local,
                                const std::vector<ReplicaRecord>& records) {
-  catalog::ReportLostReplicas report{context.membership.incarnation()};
+  catalog::ReportLostReplicas report{context.membership.get_incarnation()};
   for (const ReplicaRecord& record : records) {
     const std::optional<ReplicaInfo> info = local.table.find(record.replica_id);
     if (!info || info->size != record.size) report.replicas.push_back({record.replica_id, record.file_id});
@@ -60,7 +60,7 @@ class Audit {
   Audit(node::NodeContext& context, LocalReplicas& local, bool is_deep)
       : context_(context), local_(local), is_deep_(is_deep) {}
 
-  Result<node::AuditReport> run() {
+  Result<node::AuditReport> run_audit() {
     FTA_TRY(visit_recorded_replicas(context_, std::bind_front(&Audit::check_records, this)));
     std::vector<StoredReplica> files;
     for (int shard_index = 0; shard_index < ReplicaStore::kShardCount; ++shard_index) {
@@ -75,7 +75,7 @@ class Audit {
   Status check_replica(const ReplicaRecord& record) {
     if (!local_.table.find(record.replica_id)) return make_error(ErrorCode::not_found, "the replica is missing");
     ReplicaFileReader file = FTA_TRY(local_.open_file(record.replica_id, get_file_record(record)));
-    return is_deep_ ? file.verify([](int64_t) { return Status(); }) : Status();
+    return is_deep_ ? file.verify_blocks([](int64_t) { return Status(); }) : Status();
   }
 
   // A replica that is recorded both before and after a failed check was not evicted meanwhile: ids are never reused.
@@ -147,9 +147,9 @@ class Audit {
 
 Status visit_recorded_replicas(node::NodeContext& context,
                                const std::function<Status(const std::vector<ReplicaRecord>&)>& visit) {
-  catalog::ListReplicas page{.node_id = context.membership.node_id()};
+  catalog::ListReplicas page{.node_id = context.membership.get_node_id()};
   while (true) {
-    const std::vector<ReplicaRecord> records = FTA_TRY(context.catalog().call(page));
+    const std::vector<ReplicaRecord> records = FTA_TRY(context.get_catalog().call(page));
     FTA_TRY(visit(records));
     if (std::ssize(records) < page.limit) return {};
     page.after_replica_id = records.back().replica_id;
@@ -157,7 +157,7 @@ Status visit_recorded_replicas(node::NodeContext& context,
 }
 
 Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local) {
-  FTA_TRY(local.store.initialize());
+  FTA_TRY(local.store.initialize_directory());
   while (true) {
     Status status = load_table(context, local).and_then([&] {
       return visit_recorded_replicas(
@@ -169,13 +169,13 @@ Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local) {
     sleep_for(0.1);
   }
   FTA_FAULT_POINT("inventory.before_ready");
-  FTA_TRY(call_until_decided(context, catalog::MarkNodeReady{context.membership.incarnation()}));
+  FTA_TRY(call_until_decided(context, catalog::MarkNodeReady{context.membership.get_incarnation()}));
   spdlog::info("the inventory of {} replicas is reconciled", local.table.get_replica_count());
   return {};
 }
 
 Result<node::AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep) {
-  return Audit(context, local, is_deep).run();
+  return Audit(context, local, is_deep).run_audit();
 }
 
 }  // namespace fta::buffer

@@ -23,7 +23,7 @@ Result<node::AuditReport> audit_replicas(node::NodeContext& context, LocalReplic
 template <class Operation>
 auto call_until_decided(node::NodeContext& context, const Operation& operation, const std::stop_token& stop = {}) {
   while (true) {
-    auto result = context.catalog().call(operation);
+    auto result = context.get_catalog().call(operation);
     if (result || result.error().code != ErrorCode::unavailable || !sleep_for(0.1, stop)) return result;
   }
 }

@@ -49,7 +49,7 @@ class LocalReplicas::Sink final : public ReplicaSink {
     const int64_t size = file_->get_record().size + std::ssize(data);
     if (size > request_.size.value_or(size)) return reject_size(size);
     FTA_TRY(local_.reserve_with_current_states([&] { return local_.table.extend_reservation(get_id(), size); }));
-    FTA_TRY(local_.table.allocate(get_id(), std::ssize(data), local_.catalog_wait_s_));
+    FTA_TRY(local_.table.allocate_bytes(get_id(), std::ssize(data), local_.catalog_wait_s_));
     local_.counters.buffer_written_bytes += std::ssize(data);
     return local_.record_disk_status(file_->write(data));
   }
@@ -108,18 +108,19 @@ class LocalReplicas::Reader final : public ReplicaReader {
   }
 
   Status open() {
-    file_ = FTA_TRY(local_.open_file(request_.replica_id, request_.file).or_else([&](const Error&) { suspect(); }));
+    file_ = FTA_TRY(
+        local_.open_file(request_.replica_id, request_.file).or_else([&](const Error&) { request_verification(); }));
     return file_->set_range(request_.offset, request_.length, local_.count_read(request_));
   }
 
   Result<std::string_view> read() override {
-    const std::string_view part = FTA_TRY(file_->read().or_else([&](const Error&) { suspect(); }));
+    const std::string_view part = FTA_TRY(file_->read().or_else([&](const Error&) { request_verification(); }));
     local_.counters.buffer_read_bytes += std::ssize(part);
     return part;
   }
 
  private:
-  void suspect() {
+  void request_verification() {
     local_.add_suspect({request_.replica_id, request_.file.file_id, request_.file.size, request_.file.adler32});
   }
 
@@ -141,7 +142,7 @@ Result<std::unique_ptr<ReplicaSink>> LocalReplicas::open_sink(const SinkRequest&
     return make_error(ErrorCode::invalid_argument, "size, replica_id and file_id of a replica must be positive");
   }
   FTA_TRY(get_disk_status());
-  FTA_TRY(reserve_with_current_states([&] { return table.reserve(request.key, request.space_class, size); }));
+  FTA_TRY(reserve_with_current_states([&] { return table.reserve_replica(request.key, request.space_class, size); }));
   return std::make_unique<Sink>(*this, request);
 }
 
@@ -162,7 +163,7 @@ Result<ReplicaFileReader> LocalReplicas::open_file(ReplicaId replica_id, const F
   if (!reader && reader.error().code == ErrorCode::not_found) {
     return make_error(ErrorCode::corrupt, "the file of replica {} of file {} is missing", replica_id, file.file_id);
   }
-  if (reader && (reader->record().size != file.size || reader->record().adler32 != file.adler32)) {
+  if (reader && (reader->get_record().size != file.size || reader->get_record().adler32 != file.adler32)) {
     return make_error(ErrorCode::corrupt, "replica {} does not have the size and Adler-32 of file {}", replica_id,
                       file.file_id);
   }

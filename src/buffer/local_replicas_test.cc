@@ -37,7 +37,7 @@ Result<std::string> read_content(ReplicaReader& reader) {
 
 class LocalReplicasTest : public testing::Test {
  protected:
-  LocalReplicasTest() { FTA_CHECK(local.store.initialize().has_value()); }
+  LocalReplicasTest() { FTA_CHECK(local.store.initialize_directory().has_value()); }
   ~LocalReplicasTest() override { fs::remove_all(directory); }
 
   static Settings make_settings() {
@@ -147,7 +147,7 @@ TEST_F(LocalReplicasTest, PublishesOnlyTheExpectedBytes) {
 }
 
 TEST_F(LocalReplicasTest, RefusesTheStoreOfAnotherCluster) {
-  EXPECT_EQ(ReplicaStore(directory, generate_random_id()).initialize().error().code, ErrorCode::halted);
+  EXPECT_EQ(ReplicaStore(directory, generate_random_id()).initialize_directory().error().code, ErrorCode::halted);
 }
 
 TEST_F(LocalReplicasTest, TrimsTheQuarantineToItsNewestFile) {
@@ -179,15 +179,16 @@ TEST_F(LocalReplicasTest, ReportsNotOnDiskOnlyIfNoReplicaExists) {
 
 class PeersTest : public LocalReplicasTest {
  protected:
-  Status handle(http::Exchange& exchange) {
+  Status handle_request(http::Exchange& exchange) {
     while (is_paused && sleep_for(0.01, exchange.get_stop_token())) {
     }
-    if (exchange.request().path != kReplicaPath) return exchange.respond({});
-    return exchange.request().method == "PUT" ? receive_replica(local, exchange) : send_replica(local, exchange);
+    if (exchange.get_request().path != kReplicaPath) return exchange.send_response({});
+    return exchange.get_request().method == "PUT" ? receive_replica(local, exchange) : send_replica(local, exchange);
   }
 
   std::atomic<bool> is_paused = false;
-  const std::unique_ptr<http::Server> server = *http::Server::start({}, std::bind_front(&PeersTest::handle, this));
+  const std::unique_ptr<http::Server> server =
+      *http::Server::start({}, std::bind_front(&PeersTest::handle_request, this));
   const std::string url = fmt::format("http://127.0.0.1:{}", server->get_port());
   const http::Client client;
   Peers peers{client, {}, 1};

@@ -36,7 +36,7 @@ class Peers::Connection {
 
   // Runs a blocking operation of the HTTP client.
   template <class Operation>
-  auto run(Operation operation) {
+  auto run_operation(Operation operation) {
     blocked_since_s = get_monotonic_s();
     auto result = operation();
     blocked_since_s = INFINITY;
@@ -54,7 +54,7 @@ class Peers::Connection {
                                    .url = url + kReplicaPath,
                                    .headers = {{kRequestHeader, format_json(request)}},
                                    .stop = stop.get_token()};
-    stream = FTA_TRY(run([&] { return operation(peers_.client_, head); }).or_else([&](const Error& error) {
+    stream = FTA_TRY(run_operation([&] { return operation(peers_.client_, head); }).or_else([&](const Error& error) {
       peers_.mark_unreachable(url, error);
     }));
     return {};
@@ -63,7 +63,7 @@ class Peers::Connection {
   // Returns the node's own error if it has sent one.
   Result<FileRecord> read_outcome() {
     return http::parse_json_response<FileRecord>(
-        FTA_TRY(run([&] { return stream->read_response(kMaxResponseBytes); })));
+        FTA_TRY(run_operation([&] { return stream->read_response(kMaxResponseBytes); })));
   }
 
   tl::unexpected<Error> read_refusal() {
@@ -89,7 +89,7 @@ class Peers::Sink final : public ReplicaSink {
     FTA_TRY(connection_.open("PUT", request, [&](const http::Client& client, const http::ClientRequest& head) {
       return client.open_upload(head, request.size);
     }));
-    if (FTA_TRY(connection_.run([&] { return connection_.stream->await_continue(); }))) return {};
+    if (FTA_TRY(connection_.run_operation([&] { return connection_.stream->await_continue(); }))) return {};
     return connection_.read_refusal();
   }
 
@@ -110,7 +110,7 @@ class Peers::Sink final : public ReplicaSink {
  private:
   template <class Operation>
   Status send(Operation operation) {
-    if (connection_.run(operation)) return {};
+    if (connection_.run_operation(operation)) return {};
     connection_.stream->set_io_timeout(kBlockedBeforeProbeS);
     return connection_.read_refusal();
   }
@@ -128,12 +128,12 @@ class Peers::Reader final : public ReplicaReader {
 
   Status open(const ReadRequest& request) {
     FTA_TRY(connection_.open("GET", request, std::mem_fn(&http::Client::open_download)));
-    if (connection_.stream->head().is_success()) return {};
+    if (connection_.stream->get_head().is_success()) return {};
     return connection_.read_refusal();
   }
 
   Result<std::string_view> read() override {
-    const size_t byte_count = FTA_TRY(connection_.run([&] {
+    const size_t byte_count = FTA_TRY(connection_.run_operation([&] {
       return connection_.stream->read({buffer_.get(), buffer_bytes_});
     }));
     return std::string_view(buffer_.get(), byte_count);
@@ -173,7 +173,7 @@ void Peers::mark_unreachable(const std::string& url, const Error& error) {
 }
 
 void Peers::probe_nodes() {
-  std::set<std::string> silent_urls;
+  std::set<std::string> unresponsive_urls;
   for (auto& [url, probe] : probes_) {
     if (probe.wait_for(Seconds(0)) != std::future_status::ready) continue;
     if (const Result<http::Response> response = probe.get()) {
@@ -181,7 +181,7 @@ void Peers::probe_nodes() {
       unreachable_urls_.erase(url);
     } else {
       mark_unreachable(url, response.error());
-      silent_urls.insert(url);
+      unresponsive_urls.insert(url);
     }
   }
   std::erase_if(probes_, [](const auto& probe) { return !probe.second.valid(); });
@@ -191,7 +191,7 @@ void Peers::probe_nodes() {
   for (Connection* connection : connections_) {
     if (connection->blocked_since_s > get_monotonic_s() - kBlockedBeforeProbeS) continue;
     urls.insert(connection->url);
-    if (silent_urls.contains(connection->url)) connection->stop.request_stop();
+    if (unresponsive_urls.contains(connection->url)) connection->stop.request_stop();
   }
   lock.unlock();
   for (const std::string& url : urls) {

@@ -59,7 +59,7 @@ void Repairer::serve_copy_requests(const std::stop_token& stop) {
 Status Repairer::copy_replica(ReplicaId replica_id) {
   const std::optional<ReplicaInfo> info = local_.table.find(replica_id);
   if (!info) return {};
-  const Result<catalog::Entry> entry = context_.catalog().call(catalog::LookUpEntry{.file_id = info->key.file_id});
+  const Result<catalog::Entry> entry = context_.get_catalog().call(catalog::LookUpEntry{.file_id = info->key.file_id});
   if (!entry) return entry.error().code == ErrorCode::not_found ? Status() : tl::unexpected(entry.error());
   // Another copy, or a node's return, can have overtaken the notice.
   const auto node_list = context_.membership.get_nodes();
@@ -70,7 +70,8 @@ Status Repairer::copy_replica(ReplicaId replica_id) {
     }
   }
   const FileRecord file{entry->file_id, entry->size, entry->adler32};
-  const auto reader = FTA_TRY(client_.open_reader(file, {{replica_id, context_.membership.node_id()}}, 0, file.size));
+  const auto reader =
+      FTA_TRY(client_.open_reader(file, {{replica_id, context_.membership.get_node_id()}}, 0, file.size));
   const auto writer = FTA_TRY(client_.open_writer(file, info->space_class, context_.node.failure_domain));
   FTA_TRY(read_all(*reader, [&](std::string_view part) { return writer->write(part); }));
   FTA_TRY(writer->finish());
@@ -93,17 +94,18 @@ void Repairer::check_suspects(const std::stop_token& stop) {
 }
 
 Status Repairer::check_suspect(const ReplicaRecord& replica, const std::stop_token& stop) {
-  Status verdict = verify_replica(replica, INFINITY, stop);
+  Status verification = verify_replica(replica, INFINITY, stop);
   // An I/O error can be transient, so it never costs a file its last copy.
-  if (!verdict && verdict.error().code == ErrorCode::io_error) {
+  if (!verification && verification.error().code == ErrorCode::io_error) {
     FTA_TRY(check_other_copy(replica));
-    verdict = verify_replica(replica, INFINITY, stop);
+    verification = verify_replica(replica, INFINITY, stop);
   }
-  if (verdict || verdict.error().code == ErrorCode::cancelled) return {};
-  spdlog::error("file_id={} quarantining replica {}: {}", replica.file_id, replica.replica_id, verdict.error().message);
+  if (verification || verification.error().code == ErrorCode::cancelled) return {};
+  spdlog::error("file_id={} quarantining replica {}: {}", replica.file_id, replica.replica_id,
+                verification.error().message);
   FTA_FAULT_POINT("repair.before_report");
-  FTA_TRY(context_.catalog().call(
-      catalog::ReportLostReplicas{context_.membership.incarnation(), {{replica.replica_id, replica.file_id}}}));
+  FTA_TRY(context_.get_catalog().call(
+      catalog::ReportLostReplicas{context_.membership.get_incarnation(), {{replica.replica_id, replica.file_id}}}));
   local_.table.mark_lost(replica.replica_id);
   ++local_.counters.lost_replica_count;
   return {};
@@ -111,7 +113,8 @@ Status Repairer::check_suspect(const ReplicaRecord& replica, const std::stop_tok
 
 // Succeeds if the file is deleted, has a healthy tape copy, or can be read in full from another node.
 Status Repairer::check_other_copy(const ReplicaRecord& replica) {
-  auto entry = context_.catalog().call(catalog::LookUpEntry{.file_id = replica.file_id, .include_tape_copies = true});
+  auto entry =
+      context_.get_catalog().call(catalog::LookUpEntry{.file_id = replica.file_id, .include_tape_copies = true});
   if (!entry) return entry.error().code == ErrorCode::not_found ? Status() : tl::unexpected(entry.error());
   if (std::ranges::any_of(entry->tape_copies, &catalog::TapeCopy::is_healthy)) return {};
   std::erase_if(entry->replicas, [&](const auto& location) { return location.replica_id == replica.replica_id; });
@@ -129,7 +132,7 @@ Status Repairer::verify_replica(const ReplicaRecord& replica, double rate_bytes_
   };
   FTA_TRY(check_removal());
   Status status = local_.open_file(replica.replica_id, get_file_record(replica)).and_then([&](auto file) {
-    return file.verify([&](int64_t byte_count) {
+    return file.verify_blocks([&](int64_t byte_count) {
       local_.counters.scrubbed_bytes += byte_count;
       // A short block costs a seek like a full one.
       if (std::isfinite(rate_bytes_per_s)) sleep_for(kBlockBytes / rate_bytes_per_s, stop);
@@ -145,9 +148,9 @@ void Repairer::scrub_replicas(const std::stop_token& stop) {
   if (!sleep_for(std::max(settings.scrub_pause_s, 0.1), stop)) return;
   const Status status = visit_recorded_replicas(context_, [&](const std::vector<ReplicaRecord>& replicas) -> Status {
     for (const ReplicaRecord& replica : replicas) {
-      const Status verdict = verify_replica(replica, static_cast<double>(settings.scrub_rate_bytes_per_s), stop);
+      const Status verification = verify_replica(replica, static_cast<double>(settings.scrub_rate_bytes_per_s), stop);
       if (stop.stop_requested()) return make_error(ErrorCode::cancelled, "the node is stopping");
-      if (!verdict && verdict.error().code != ErrorCode::cancelled) local_.add_suspect(replica);
+      if (!verification && verification.error().code != ErrorCode::cancelled) local_.add_suspect(replica);
     }
     return {};
   });

@@ -68,8 +68,8 @@ struct ReplicatedUpload final : Upload {
   ReplicatedUpload(FileId file_id, std::optional<int64_t> size)
       : id(file_id), sinks(size, ErrorCode::invalid_argument) {}
 
-  FileId file_id() const override { return id; }
-  const std::vector<ReplicaLocation>& replicas() const override { return locations; }
+  FileId get_file_id() const override { return id; }
+  const std::vector<ReplicaLocation>& get_replicas() const override { return locations; }
   Status write(std::string_view data) override { return sinks.write(data); }
   Result<FileRecord> finish() override { return sinks.finish(); }
 
@@ -107,12 +107,12 @@ Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_reader(const FileReco
   const auto nodes = context_.membership.get_nodes();
   // The local replica, then one in this failure domain. Rotating by reader spreads the load of the others.
   std::vector<ReplicaLocation> ranking = replicas;
-  const auto rotation = static_cast<size_t>(file.file_id.value + context_.membership.node_id().value);
+  const auto rotation = static_cast<size_t>(file.file_id.value + context_.membership.get_node_id().value);
   if (!ranking.empty()) std::rotate(ranking.begin(), ranking.begin() + rotation % ranking.size(), ranking.end());
   std::vector<std::pair<int, ReplicaLocation>> costs;
   for (const ReplicaLocation& replica : ranking) {
     const NodeInfo* node = find_node(*nodes, replica.node_id);
-    const int cost = replica.node_id == context_.membership.node_id()       ? 0
+    const int cost = replica.node_id == context_.membership.get_node_id()   ? 0
                      : node == nullptr || !is_reachable(*node)              ? 3
                      : node->failure_domain == context_.node.failure_domain ? 1
                                                                             : 2;
@@ -136,7 +136,7 @@ Result<std::unique_ptr<ReplicaWriter>> ReplicaClient::open_writer(const FileReco
   if (excluded_domain) placement.excluded_domains.insert(*excluded_domain);
   auto writer = std::make_unique<PublishingWriter>(file.size);
   FTA_TRY(place_replicas(context_.membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
-    const ReplicaKey key{context_.membership.ids().generate<ReplicaId>(), file.file_id};
+    const ReplicaKey key{context_.membership.get_id_generator().generate_id<ReplicaId>(), file.file_id};
     writer->sinks.add_sink(FTA_TRY(open_sink(node, {key, space_class, file.size, file.adler32})), false);
     return {};
   }));
@@ -148,12 +148,13 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   catalog::Membership& membership = context_.membership;
   const PlacementRequest placement{.size = size.value_or(1),
                                    .replica_count = kUploadReplicaCount,
-                                   .local_node_id = membership.node_id(),
+                                   .local_node_id = membership.get_node_id(),
                                    .local_available_bytes = local_->table.get_report().ingest_available_bytes};
-  auto upload = std::make_unique<ReplicatedUpload>(membership.ids().generate<FileId>(), size);
+  auto upload = std::make_unique<ReplicatedUpload>(membership.get_id_generator().generate_id<FileId>(), size);
   FTA_TRY(place_replicas(membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
-    const ReplicaKey key{membership.ids().generate<ReplicaId>(), upload->id};
-    upload->sinks.add_sink(FTA_TRY(open_sink(node, {.key = key, .size = size})), node.node_id == membership.node_id());
+    const ReplicaKey key{membership.get_id_generator().generate_id<ReplicaId>(), upload->id};
+    upload->sinks.add_sink(FTA_TRY(open_sink(node, {.key = key, .size = size})),
+                           node.node_id == membership.get_node_id());
     upload->locations.push_back({key.replica_id, node.node_id});
     return {};
   }));
@@ -161,7 +162,7 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
 }
 
 Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_replica(NodeId node_id, const ReadRequest& request) {
-  if (local_ != nullptr && node_id == context_.membership.node_id()) return local_->open_reader(request);
+  if (local_ != nullptr && node_id == context_.membership.get_node_id()) return local_->open_reader(request);
   const auto nodes = context_.membership.get_nodes();
   const NodeInfo* node = find_node(*nodes, node_id);
   if (node == nullptr) return make_error(ErrorCode::unavailable, "buffer node {} is not known yet", node_id);
@@ -169,7 +170,7 @@ Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_replica(NodeId node_i
 }
 
 Result<std::unique_ptr<ReplicaSink>> ReplicaClient::open_sink(const NodeInfo& node, const SinkRequest& request) {
-  if (local_ != nullptr && node.node_id == context_.membership.node_id()) return local_->open_sink(request);
+  if (local_ != nullptr && node.node_id == context_.membership.get_node_id()) return local_->open_sink(request);
   if (!is_reachable(node)) return make_error(ErrorCode::unavailable, "it does not answer");
   return peers_->open_sink(node.url, request);
 }

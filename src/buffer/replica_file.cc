@@ -103,7 +103,7 @@ Status ReplicaFileWriter::finish() {
   // that the catalog does not record.
   if (unfinished_path_ != path_) FTA_TRY(rename_file(unfinished_path_, path_));
   unfinished_path_ = path_;
-  FTA_TRY(writer_->file().sync());
+  FTA_TRY(writer_->get_file().sync());
   unfinished_path_.clear();
   return {};
 }
@@ -146,7 +146,7 @@ Status ReplicaFileReader::set_range(int64_t offset, int64_t length, bool is_reus
   end_offset_ = offset + length;
   direct_reader_.reset();
   if (length >= kMinDirectReadBytes && !is_reused) {
-    direct_reader_ = DirectReader::open(file_.path(), offset_ / kBlockPayloadBytes * kBlockBytes,
+    direct_reader_ = DirectReader::open(file_.get_path(), offset_ / kBlockPayloadBytes * kBlockBytes,
                                         (end_offset_ - 1) / kBlockPayloadBytes * kBlockBytes);
   }
   return {};
@@ -177,8 +177,8 @@ Result<std::string_view> ReplicaFileReader::read() {
   return part;
 }
 
-Status ReplicaFileReader::verify(const std::function<Status(int64_t)>& on_progress) {
-  ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+Status ReplicaFileReader::verify_blocks(const std::function<Status(int64_t)>& on_progress) {
+  ::posix_fadvise(file_.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   FTA_TRY(set_range(0, record_.size));
   uint32_t adler32 = kInitialAdler32;
   while (offset_ < end_offset_) {

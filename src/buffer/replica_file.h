@@ -66,9 +66,9 @@ class ReplicaFileReader final : public ReplicaReader {
 
   // Reads the whole replica from the device, not from the page cache, and also checks its Adler-32. `on_progress`
   // gets the size of each block, and can fail the call.
-  Status verify(const std::function<Status(int64_t)>& on_progress);
+  Status verify_blocks(const std::function<Status(int64_t)>& on_progress);
 
-  const FileRecord& record() const { return record_; }
+  const FileRecord& get_record() const { return record_; }
 
  private:
   Result<std::string_view> read_block(int64_t block_index, size_t stored_bytes);

@@ -3,7 +3,7 @@
 namespace fta::buffer {
 
 Status receive_replica(LocalReplicas& local, http::Exchange& exchange) {
-  const SinkRequest request = FTA_TRY(parse_json<SinkRequest>(exchange.request().headers.get(kRequestHeader)));
+  const SinkRequest request = FTA_TRY(parse_json<SinkRequest>(exchange.get_request().headers.get(kRequestHeader)));
   const auto sink = FTA_TRY(local.open_sink(request));
   FTA_TRY(exchange.accept_body());
   const size_t buffer_bytes = std::min(request.size.value_or(kBlockPayloadBytes), kBlockPayloadBytes);
@@ -15,7 +15,7 @@ Status receive_replica(LocalReplicas& local, http::Exchange& exchange) {
 }
 
 Status send_replica(LocalReplicas& local, http::Exchange& exchange) {
-  const ReadRequest request = FTA_TRY(parse_json<ReadRequest>(exchange.request().headers.get(kRequestHeader)));
+  const ReadRequest request = FTA_TRY(parse_json<ReadRequest>(exchange.get_request().headers.get(kRequestHeader)));
   const auto reader = FTA_TRY(local.open_reader(request));
   std::string_view part = FTA_TRY(reader->read());  // A bad first block still gets a proper error response.
   FTA_TRY(exchange.begin_response(200, {}, request.length));

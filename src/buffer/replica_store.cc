@@ -56,7 +56,7 @@ ReplicaStore::ReplicaStore(const fs::path& data_directory, std::string cluster_i
       quarantine_directory_(data_directory / "quarantine"),
       cluster_id_(std::move(cluster_id)) {}
 
-Status ReplicaStore::initialize() {
+Status ReplicaStore::initialize_directory() {
   FTA_TRY(create_synced_directories(directory_));
   FTA_TRY(create_synced_directories(quarantine_directory_));
   const fs::path label_path = directory_ / "label";
@@ -153,7 +153,7 @@ Result<std::vector<StoredReplica>> ReplicaStore::list_shard(int shard_index) con
 
 Status ReplicaStore::probe_disk() const {
   const File file = FTA_TRY(File::open(directory_ / "probe", O_WRONLY | O_CREAT));
-  FTA_TRY(remove_file(file.path()));
+  FTA_TRY(remove_file(file.get_path()));
   FTA_TRY(file.write_at(0, std::string(kBlockBytes, '\xff')));
   return file.sync();
 }

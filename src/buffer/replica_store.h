@@ -25,7 +25,7 @@ class ReplicaStore {
   ReplicaStore(const std::filesystem::path& data_directory, std::string cluster_id);
 
   // Creates the directories and unlinks partial files. Fails with `halted` if the replicas are another cluster's (R7).
-  Status initialize();
+  Status initialize_directory();
 
   std::filesystem::path get_path(ReplicaKey key) const;
   ReplicaFileWriter create_file(ReplicaKey key) const { return {get_path(key), cluster_id_, key}; }

@@ -14,9 +14,9 @@ bool is_held(const ReplicaInfo& info) {
 
 void apply_state(ReplicaInfo& info, ReplicaState state, const SpaceLedger& ledger) {
   if (state == ReplicaState::repack_queued) {
-    const bool has_room = (is_held(info) && info.space_class == SpaceClass::repack) ||
-                          info.size <= ledger.get_available_bytes(SpaceClass::repack);
-    state = has_room ? ReplicaState::repack : ReplicaState::cached;
+    const bool has_space = (is_held(info) && info.space_class == SpaceClass::repack) ||
+                           info.size <= ledger.get_available_bytes(SpaceClass::repack);
+    state = has_space ? ReplicaState::repack : ReplicaState::cached;
   }
   info.state = state;
   if (state == ReplicaState::ingest) info.space_class = SpaceClass::ingest;
@@ -52,14 +52,14 @@ void ReplicaTable::count_replica(const ReplicaInfo& info, int sign) {
 
 // Keeps the ledger, the totals and the queues consistent with a change of anything but the size.
 template <class Mutation>
-void ReplicaTable::update(Entry& entry, Mutation mutate) {
+void ReplicaTable::update_entry(Entry& entry, Mutation mutate) {
   const ReplicaInfo before = entry;
   mutate();
   count_replica(before, -1);
   count_replica(entry, +1);
   if (is_held(before) != is_held(entry) || before.space_class != entry.space_class) {
-    if (is_held(before)) ledger_.release(before.space_class, entry.size);
-    if (is_held(entry)) ledger_.charge(entry.space_class, entry.size);
+    if (is_held(before)) ledger_.release_bytes(before.space_class, entry.size);
+    if (is_held(entry)) ledger_.charge_bytes(entry.space_class, entry.size);
   }
   Queue* const old_queue = get_queue(before);
   Queue* const new_queue = get_queue(entry);
@@ -82,19 +82,19 @@ void ReplicaTable::insert(ReplicaKey key, int64_t size, ReplicaState state) {
   const std::lock_guard lock(mutex_);
   FTA_CHECK(!entries_.contains(key.replica_id));
   Entry& entry = add_entry({.key = key, .size = size, .used_bytes = size, .reference_count = 1, .is_complete = true});
-  ledger_.charge(entry.space_class, size);
-  update(entry, [&] {
+  ledger_.charge_bytes(entry.space_class, size);
+  update_entry(entry, [&] {
     entry.reference_count = 0;
     apply_state(entry, state, ledger_);
   });
 }
 
-Status ReplicaTable::reserve(ReplicaKey key, SpaceClass space_class, int64_t size) {
+Status ReplicaTable::reserve_replica(ReplicaKey key, SpaceClass space_class, int64_t size) {
   const std::lock_guard lock(mutex_);
   if (entries_.contains(key.replica_id)) {
     return make_error(ErrorCode::already_exists, "replica {} already exists", key.replica_id);
   }
-  FTA_TRY(ledger_.reserve(space_class, 0, size, get_monotonic_s()));
+  FTA_TRY(ledger_.reserve_bytes(space_class, 0, size, get_monotonic_s()));
   add_entry({.key = key, .size = size, .space_class = space_class, .reference_count = 1});
   return {};
 }
@@ -106,15 +106,15 @@ Status ReplicaTable::extend_reservation(ReplicaId replica_id, int64_t size) {
     return make_error(ErrorCode::fenced, "the upload of file {} was aborted", entry.key.file_id);
   }
   if (size <= entry.size) return {};
-  FTA_TRY(ledger_.reserve(entry.space_class, entry.size, size, get_monotonic_s()));
+  FTA_TRY(ledger_.reserve_bytes(entry.space_class, entry.size, size, get_monotonic_s()));
   entry.size = size;
   return {};
 }
 
-Status ReplicaTable::allocate(ReplicaId replica_id, int64_t byte_count, double timeout_s) {
+Status ReplicaTable::allocate_bytes(ReplicaId replica_id, int64_t byte_count, double timeout_s) {
   std::unique_lock lock(mutex_);
   const double started_at_s = get_monotonic_s();
-  while (used_bytes_ + byte_count > ledger_.capacity_bytes()) {
+  while (used_bytes_ + byte_count > ledger_.get_capacity_bytes()) {
     const double waited_s = get_monotonic_s() - started_at_s;
     if (waited_s > kReaderWaitS && evictable_bytes_ + removed_bytes_ == 0) {
       return make_error(ErrorCode::buffer_full, "the buffer is full: its evictable replicas were pinned or opened");
@@ -123,7 +123,7 @@ Status ReplicaTable::allocate(ReplicaId replica_id, int64_t byte_count, double t
     space_changed_.wait_for(lock, Seconds(0.1));
   }
   Entry& entry = entries_.at(replica_id);
-  update(entry, [&] { entry.used_bytes += byte_count; });
+  update_entry(entry, [&] { entry.used_bytes += byte_count; });
   FTA_CHECK(entry.used_bytes <= entry.size);
   return {};
 }
@@ -148,7 +148,7 @@ Result<ReplicaKey> ReplicaTable::acquire_reference(ReplicaId replica_id, double 
   if (entry == nullptr || !entry->is_complete) {
     return make_error(ErrorCode::not_on_disk, "replica {} is no longer on disk", replica_id);
   }
-  update(*entry, [&] { ++entry->reference_count; });
+  update_entry(*entry, [&] { ++entry->reference_count; });
   return entry->key;
 }
 
@@ -156,7 +156,7 @@ void ReplicaTable::release_reference(ReplicaId replica_id) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_.at(replica_id);
   FTA_CHECK(entry.is_complete && entry.reference_count > 0);
-  update(entry, [&] { --entry.reference_count; });
+  update_entry(entry, [&] { --entry.reference_count; });
 }
 
 bool ReplicaTable::set_state(ReplicaId replica_id, ReplicaState state, std::optional<bool> needs_copy) {
@@ -165,7 +165,7 @@ bool ReplicaTable::set_state(ReplicaId replica_id, ReplicaState state, std::opti
   if (found == entries_.end()) return false;
   Entry& entry = found->second;
   if (entry.state == ReplicaState::removed) return true;
-  update(entry, [&] { apply_state(entry, state, ledger_); });
+  update_entry(entry, [&] { apply_state(entry, state, ledger_); });
   entry.needs_copy = needs_copy.value_or(entry.needs_copy);
   if (entry.needs_copy) request_copy(entry);
   return true;
@@ -177,7 +177,7 @@ void ReplicaTable::mark_lost(ReplicaId replica_id) {
   if (found == entries_.end()) return;
   Entry& entry = found->second;
   entry.is_lost = true;
-  update(entry, [&] { entry.state = ReplicaState::removed; });
+  update_entry(entry, [&] { entry.state = ReplicaState::removed; });
 }
 
 void ReplicaTable::erase(ReplicaId replica_id) {
@@ -185,13 +185,13 @@ void ReplicaTable::erase(ReplicaId replica_id) {
   const Entry& entry = entries_.at(replica_id);
   FTA_CHECK(!entry.is_linked());
   count_replica(entry, -1);
-  if (is_held(entry)) ledger_.release(entry.space_class, entry.size);
+  if (is_held(entry)) ledger_.release_bytes(entry.space_class, entry.size);
   entries_.erase(replica_id);
   space_changed_.notify_all();
 }
 
 int64_t ReplicaTable::get_unclaimed_free_bytes() const {
-  return ledger_.capacity_bytes() - ledger_.get_total_held_bytes() - evictable_bytes_;
+  return ledger_.get_capacity_bytes() - ledger_.get_total_held_bytes() - evictable_bytes_;
 }
 
 bool ReplicaTable::needs_eviction() const {
@@ -208,7 +208,7 @@ std::vector<ReplicaKey> ReplicaTable::claim_evictions(int64_t extra_bytes, size_
   for (Queue* queue : {&eviction_requested_, &spare_, &cached_}) {
     while (!queue->empty() && keys.size() < limit && (missing_bytes > 0 || queue == &eviction_requested_)) {
       Entry& entry = queue->front();
-      update(entry, [&] { entry.is_claimed = true; });
+      update_entry(entry, [&] { entry.is_claimed = true; });
       missing_bytes -= entry.size;
       keys.push_back(entry.key);
     }
@@ -223,7 +223,7 @@ std::vector<ReplicaInfo> ReplicaTable::claim_removed(size_t limit, const std::st
   // Unlinking a large file is slow, and writers wait for the whole batch.
   for (int64_t byte_count = 0; !removed_.empty() && replicas.size() < limit && byte_count <= get_headroom_bytes();) {
     Entry& entry = removed_.front();
-    update(entry, [&] { entry.is_claimed = true; });
+    update_entry(entry, [&] { entry.is_claimed = true; });
     byte_count += entry.size;
     replicas.push_back(entry);
   }
@@ -233,7 +233,7 @@ std::vector<ReplicaInfo> ReplicaTable::claim_removed(size_t limit, const std::st
 void ReplicaTable::cancel_claim(ReplicaId replica_id) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_.at(replica_id);
-  update(entry, [&] { entry.is_claimed = false; });
+  update_entry(entry, [&] { entry.is_claimed = false; });
   claim_ended_.notify_all();
 }
 
@@ -280,7 +280,7 @@ std::optional<ReplicaInfo> ReplicaTable::find(ReplicaId replica_id) const {
 
 catalog::BufferReport ReplicaTable::get_report() const {
   const std::lock_guard lock(mutex_);
-  return {.capacity_bytes = ledger_.capacity_bytes(),
+  return {.capacity_bytes = ledger_.get_capacity_bytes(),
           .used_bytes = used_bytes_,
           .ingest_bytes = ledger_.get_held_bytes(SpaceClass::ingest),
           .recall_bytes = ledger_.get_held_bytes(SpaceClass::recall),

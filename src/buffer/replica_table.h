@@ -45,11 +45,11 @@ class ReplicaTable {
   void insert(ReplicaKey key, int64_t size, ReplicaState state);
 
   // Adds an incomplete replica, with a reference for its writer. Errors: those of SpaceLedger::reserve.
-  Status reserve(ReplicaKey key, SpaceClass space_class, int64_t size);
+  Status reserve_replica(ReplicaKey key, SpaceClass space_class, int64_t size);
   // Grows the reservation of an incomplete replica to at least `size`. Fails with `fenced` if it has been removed.
   Status extend_reservation(ReplicaId replica_id, int64_t size);
   // Counts `byte_count` reserved bytes as written, once eviction has made room for them.
-  Status allocate(ReplicaId replica_id, int64_t byte_count, double timeout_s);
+  Status allocate_bytes(ReplicaId replica_id, int64_t byte_count, double timeout_s);
   void mark_complete(ReplicaId replica_id);
 
   // Keeps a complete replica on the disk until release_reference. Waits for the outcome of its eviction, if one is in
@@ -93,11 +93,11 @@ class ReplicaTable {
   // The functions below require mutex_.
   Entry& add_entry(const ReplicaInfo& info);
   template <class Mutation>
-  void update(Entry& entry, Mutation mutate);
+  void update_entry(Entry& entry, Mutation mutate);
   Queue* get_queue(const ReplicaInfo& info);
   void count_replica(const ReplicaInfo& info, int sign);
   void request_copy(Entry& entry);
-  int64_t get_headroom_bytes() const { return ledger_.capacity_bytes() / 100; }
+  int64_t get_headroom_bytes() const { return ledger_.get_capacity_bytes() / 100; }
   int64_t get_unclaimed_free_bytes() const;
 
   mutable std::mutex mutex_;

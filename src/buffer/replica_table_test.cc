@@ -67,15 +67,15 @@ TEST_F(ReplicaTableTest, AReaderWaitsForTheOutcomeOfAnEviction) {
 
 TEST_F(ReplicaTableTest, EvictableBytesAreReservableAndWritableOnceUnlinked) {
   table.insert(make_key(1), 900, ReplicaState::cached);
-  ASSERT_TRUE(table.reserve(make_key(2), SpaceClass::ingest, 500));
-  EXPECT_EQ(table.allocate(ReplicaId{2}, 500, 0).error().code, ErrorCode::timeout);
+  ASSERT_TRUE(table.reserve_replica(make_key(2), SpaceClass::ingest, 500));
+  EXPECT_EQ(table.allocate_bytes(ReplicaId{2}, 500, 0).error().code, ErrorCode::timeout);
   ASSERT_THAT(claim_evictions(0), ElementsAre(1));
   table.set_state(ReplicaId{1}, ReplicaState::removed);
   table.cancel_claim(ReplicaId{1});
   ASSERT_EQ(claim_removed().size(), 1);
   EXPECT_EQ(table.get_report().used_bytes, 900);
   table.erase(ReplicaId{1});
-  EXPECT_TRUE(table.allocate(ReplicaId{2}, 500, 0));
+  EXPECT_TRUE(table.allocate_bytes(ReplicaId{2}, 500, 0));
   EXPECT_EQ(table.get_report().used_bytes, 500);
 }
 
@@ -83,13 +83,13 @@ TEST_F(ReplicaTableTest, RepackHoldsCachedReplicasOnlyWithinItsLimit) {
   for (int64_t id = 1; id <= 9; ++id) table.insert(make_key(id), 100, ReplicaState::cached);
   for (int64_t id : {1, 2, 3, 4, 5, 6, 7, 8, 9, 1}) table.set_state(ReplicaId{id}, ReplicaState::repack_queued);
   EXPECT_EQ(table.get_report().repack_bytes, 300);
-  EXPECT_TRUE(table.reserve(make_key(10), SpaceClass::ingest, 600));
+  EXPECT_TRUE(table.reserve_replica(make_key(10), SpaceClass::ingest, 600));
   EXPECT_THAT(claim_evictions(1000), ElementsAre(4, 5, 6, 7, 8, 9));
 }
 
 TEST_F(ReplicaTableTest, AnUploadIsStaleOnlyWhenCompleteAndIdle) {
-  ASSERT_TRUE(table.reserve(make_key(1), SpaceClass::ingest, 10));
-  ASSERT_TRUE(table.allocate(ReplicaId{1}, 10, 0));
+  ASSERT_TRUE(table.reserve_replica(make_key(1), SpaceClass::ingest, 10));
+  ASSERT_TRUE(table.allocate_bytes(ReplicaId{1}, 10, 0));
   table.mark_complete(ReplicaId{1});
   EXPECT_THAT(table.list_stale_uploads(0, 10), IsEmpty());
   table.release_reference(ReplicaId{1});

@@ -9,7 +9,7 @@ SpaceLedger::SpaceLedger(int64_t capacity_bytes, const std::array<int64_t, kClas
   for (int index = 0; index < kClassCount; ++index) accounts_[index].floor_bytes = floor_bytes[index];
 }
 
-Status SpaceLedger::reserve(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes, double now_s) {
+Status SpaceLedger::reserve_bytes(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes, double now_s) {
   if (total_bytes > capacity_bytes_) {
     return make_error(ErrorCode::too_large, "a file of {} bytes exceeds buffer_capacity_bytes ({})", total_bytes,
                       capacity_bytes_);
@@ -35,11 +35,11 @@ Status SpaceLedger::reserve(SpaceClass space_class, int64_t reserved_bytes, int6
   return {};
 }
 
-void SpaceLedger::charge(SpaceClass space_class, int64_t byte_count) {
+void SpaceLedger::charge_bytes(SpaceClass space_class, int64_t byte_count) {
   get_account(space_class).held_bytes += byte_count;
 }
 
-void SpaceLedger::release(SpaceClass space_class, int64_t byte_count) {
+void SpaceLedger::release_bytes(SpaceClass space_class, int64_t byte_count) {
   Account& account = get_account(space_class);
   FTA_CHECK(byte_count <= account.held_bytes);
   account.held_bytes -= byte_count;

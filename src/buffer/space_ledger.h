@@ -24,11 +24,11 @@ class SpaceLedger {
 
   // Grows a file's reservation from `reserved_bytes` to `total_bytes`. Errors: buffer_full, and too_large if
   // total_bytes exceeds the capacity.
-  Status reserve(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes, double now_s);
+  Status reserve_bytes(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes, double now_s);
 
   // Holds bytes that are already on the disk, even beyond the limit of the class.
-  void charge(SpaceClass space_class, int64_t byte_count);
-  void release(SpaceClass space_class, int64_t byte_count);
+  void charge_bytes(SpaceClass space_class, int64_t byte_count);
+  void release_bytes(SpaceClass space_class, int64_t byte_count);
 
   // Ends the claim that a stored file of `size` bytes satisfies.
   void record_stored_file(SpaceClass space_class, int64_t size);
@@ -40,7 +40,7 @@ class SpaceLedger {
   int64_t get_max_file_bytes(SpaceClass space_class) const;
   // The capacity less the floors of the other classes.
   int64_t get_limit_bytes(SpaceClass space_class) const;
-  int64_t capacity_bytes() const { return capacity_bytes_; }
+  int64_t get_capacity_bytes() const { return capacity_bytes_; }
 
  private:
   // The largest recently refused file. Half of the bytes released since are withheld from smaller files, so that

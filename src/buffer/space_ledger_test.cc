@@ -15,43 +15,43 @@ constexpr std::array<int64_t, 3> kFloors = {600, 70, 30};
 
 TEST(SpaceLedger, KeepsTheFloorsOfOtherClasses) {
   SpaceLedger ledger(kCapacity, kFloors);
-  ASSERT_TRUE(ledger.reserve(ingest, 0, 900, 0));
-  EXPECT_EQ(ledger.reserve(ingest, 0, 1, 0).error().code, ErrorCode::buffer_full);
-  EXPECT_FALSE(ledger.reserve(recall, 0, 71, 0));
-  EXPECT_TRUE(ledger.reserve(recall, 0, 70, 0));
-  EXPECT_TRUE(ledger.reserve(repack, 0, 30, 0));
+  ASSERT_TRUE(ledger.reserve_bytes(ingest, 0, 900, 0));
+  EXPECT_EQ(ledger.reserve_bytes(ingest, 0, 1, 0).error().code, ErrorCode::buffer_full);
+  EXPECT_FALSE(ledger.reserve_bytes(recall, 0, 71, 0));
+  EXPECT_TRUE(ledger.reserve_bytes(recall, 0, 70, 0));
+  EXPECT_TRUE(ledger.reserve_bytes(repack, 0, 30, 0));
 }
 
 TEST(SpaceLedger, AdmitsOneFileBeyondTheLimitOfItsClass) {
   SpaceLedger ledger(kCapacity, kFloors);
-  EXPECT_EQ(ledger.reserve(recall, 0, 1001, 0).error().code, ErrorCode::too_large);
+  EXPECT_EQ(ledger.reserve_bytes(recall, 0, 1001, 0).error().code, ErrorCode::too_large);
   EXPECT_EQ(ledger.get_max_file_bytes(recall), kCapacity);
-  ASSERT_TRUE(ledger.reserve(recall, 0, 450, 0));
+  ASSERT_TRUE(ledger.reserve_bytes(recall, 0, 450, 0));
   EXPECT_EQ(ledger.get_max_file_bytes(recall), 0);
-  EXPECT_EQ(ledger.reserve(recall, 0, 450, 0).error().code, ErrorCode::buffer_full);
+  EXPECT_EQ(ledger.reserve_bytes(recall, 0, 450, 0).error().code, ErrorCode::buffer_full);
   EXPECT_EQ(ledger.get_available_bytes(ingest), 550);
 }
 
 TEST(SpaceLedger, GrowsAReservationToTheCapacity) {
   SpaceLedger ledger(kCapacity, kFloors);
-  for (int64_t size = 0; size < kCapacity; size += 100) ASSERT_TRUE(ledger.reserve(ingest, size, size + 100, 0));
-  EXPECT_EQ(ledger.reserve(ingest, kCapacity, kCapacity + 1, 0).error().code, ErrorCode::too_large);
+  for (int64_t size = 0; size < kCapacity; size += 100) ASSERT_TRUE(ledger.reserve_bytes(ingest, size, size + 100, 0));
+  EXPECT_EQ(ledger.reserve_bytes(ingest, kCapacity, kCapacity + 1, 0).error().code, ErrorCode::too_large);
 }
 
 TEST(SpaceLedger, ARefusalDoesNotTakeFreeSpaceFromSmallerFiles) {
   SpaceLedger ledger(kCapacity, kFloors);
-  ASSERT_TRUE(ledger.reserve(ingest, 0, 800, 0));
-  ASSERT_FALSE(ledger.reserve(ingest, 0, 500, 0));
-  EXPECT_TRUE(ledger.reserve(ingest, 0, 100, 0));
+  ASSERT_TRUE(ledger.reserve_bytes(ingest, 0, 800, 0));
+  ASSERT_FALSE(ledger.reserve_bytes(ingest, 0, 500, 0));
+  EXPECT_TRUE(ledger.reserve_bytes(ingest, 0, 100, 0));
 }
 
 TEST(SpaceLedger, AnAbandonedClaimExpires) {
   SpaceLedger ledger(kCapacity, kFloors);
-  ASSERT_TRUE(ledger.reserve(ingest, 0, 900, 0));
-  ASSERT_FALSE(ledger.reserve(ingest, 0, 800, 0));
-  ledger.release(ingest, 400);
-  EXPECT_FALSE(ledger.reserve(ingest, 0, 400, 1));
-  EXPECT_TRUE(ledger.reserve(ingest, 0, 400, SpaceLedger::kClaimLifetimeS + 1));
+  ASSERT_TRUE(ledger.reserve_bytes(ingest, 0, 900, 0));
+  ASSERT_FALSE(ledger.reserve_bytes(ingest, 0, 800, 0));
+  ledger.release_bytes(ingest, 400);
+  EXPECT_FALSE(ledger.reserve_bytes(ingest, 0, 400, 1));
+  EXPECT_TRUE(ledger.reserve_bytes(ingest, 0, 400, SpaceLedger::kClaimLifetimeS + 1));
 }
 
 RC_GTEST_PROP(SpaceLedger, SmallFilesDoNotStarveALargeOne, ()) {
@@ -60,10 +60,10 @@ RC_GTEST_PROP(SpaceLedger, SmallFilesDoNotStarveALargeOne, ()) {
   SpaceLedger ledger(kCapacity, kFloors);
   int64_t released_bytes = 0;
   while (true) {
-    while (ledger.reserve(ingest, 0, small_size, 0)) {
+    while (ledger.reserve_bytes(ingest, 0, small_size, 0)) {
     }
-    if (ledger.reserve(ingest, 0, large_size, 0)) break;
-    ledger.release(ingest, small_size);
+    if (ledger.reserve_bytes(ingest, 0, large_size, 0)) break;
+    ledger.release_bytes(ingest, small_size);
     released_bytes += small_size;
     RC_ASSERT(released_bytes <= 2 * (large_size + small_size));
   }
@@ -76,7 +76,7 @@ RC_GTEST_PROP(SpaceLedger, ReservationsRespectCapacityAndFloors, ()) {
   double now_s = 0;
   for (int step = 0; step < 200; ++step) {
     if (!files.empty() && *rc::gen::inRange(0, 3) == 0) {
-      ledger.release(files.front().first, files.front().second);
+      ledger.release_bytes(files.front().first, files.front().second);
       held_bytes -= files.front().second;
       files.pop_front();
     }
@@ -84,7 +84,7 @@ RC_GTEST_PROP(SpaceLedger, ReservationsRespectCapacityAndFloors, ()) {
     const int64_t size = *rc::gen::resize(100, rc::gen::inRange(1, 300));
     const bool fits = size <= ledger.get_available_bytes(space_class);
     now_s += SpaceLedger::kClaimLifetimeS + 1;
-    RC_ASSERT(ledger.reserve(space_class, 0, size, now_s).has_value() == fits);
+    RC_ASSERT(ledger.reserve_bytes(space_class, 0, size, now_s).has_value() == fits);
     if (fits) {
       files.emplace_back(space_class, size);
       held_bytes += size;

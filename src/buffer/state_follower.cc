@@ -15,7 +15,7 @@ constexpr double kRetryDelayS = 0.5;
 bool is_draining(const catalog::Membership& membership) {
   const auto nodes = membership.get_nodes();
   return std::ranges::any_of(nodes->nodes, [&](const catalog::NodeInfo& node) {
-    return node.node_id == membership.node_id() && node.is_draining;
+    return node.node_id == membership.get_node_id() && node.is_draining;
   });
 }
 
@@ -51,7 +51,7 @@ bool StateFollower::apply_state(ReplicaId replica_id, ReplicaState state, std::o
 }
 
 Status StateFollower::poll_notices() {
-  catalog::PollReplicaNotices poll{.incarnation = context_.membership.incarnation()};
+  catalog::PollReplicaNotices poll{.incarnation = context_.membership.get_incarnation()};
   std::erase_if(deferred_notices_, [&](const auto& notice) {
     const bool is_unlinked = !local_.table.find(notice.second);
     (is_unlinked ? confirmed_notice_ids_ : poll.deferred_notice_ids).push_back(notice.first);
@@ -59,7 +59,7 @@ Status StateFollower::poll_notices() {
   });
   poll.confirmed_notice_ids = confirmed_notice_ids_;
   poll.limit = static_cast<int>(std::min<size_t>(poll.limit, kMaxDeferredCount - deferred_notices_.size()));
-  const std::vector<catalog::ReplicaNotice> notices = FTA_TRY(context_.catalog().call(poll));
+  const std::vector<catalog::ReplicaNotice> notices = FTA_TRY(context_.get_catalog().call(poll));
   confirmed_notice_ids_.clear();
   FTA_TRY(report_absent_replicas(notices));
   for (const catalog::ReplicaNotice& notice : notices) {
@@ -79,13 +79,13 @@ Status StateFollower::poll_notices() {
 
 // An abandoned attempt of PublishReplica can commit after its replica has been removed, and record it again.
 Status StateFollower::report_absent_replicas(const std::vector<catalog::ReplicaNotice>& notices) {
-  catalog::ReportLostReplicas report{context_.membership.incarnation()};
+  catalog::ReportLostReplicas report{context_.membership.get_incarnation()};
   for (const catalog::ReplicaNotice& notice : notices) {
     if (notice.state == ReplicaState::removed || notice.state == ReplicaState::unknown) continue;
     const std::optional<ReplicaInfo> info = local_.table.find(notice.replica_id);
     if (!info || info->state == ReplicaState::removed) report.replicas.push_back({notice.replica_id, notice.file_id});
   }
-  if (!report.replicas.empty()) FTA_TRY(context_.catalog().call(report));
+  if (!report.replicas.empty()) FTA_TRY(context_.get_catalog().call(report));
   return {};
 }
 
@@ -99,7 +99,7 @@ Status StateFollower::evict_replicas() {
   if (keys.empty()) return {};
 
   FTA_FAULT_POINT("evict.before_commit");
-  const auto states = context_.catalog().call(catalog::EvictReplicas{context_.membership.incarnation(), keys});
+  const auto states = context_.get_catalog().call(catalog::EvictReplicas{context_.membership.get_incarnation(), keys});
   FTA_FAULT_POINT("evict.after_commit");
   // After an unknown outcome, readers are admitted again: a late `removed` notice still waits for their references.
   for (size_t index = 0; index < keys.size(); ++index) {
@@ -119,7 +119,7 @@ Status StateFollower::abort_stale_uploads() {
   if (keys.empty()) return {};
   FTA_FAULT_POINT("write.before_cleanup");
   const auto states =
-      FTA_TRY(context_.catalog().call(catalog::ResolveReplicas{context_.membership.incarnation(), keys, true}));
+      FTA_TRY(context_.get_catalog().call(catalog::ResolveReplicas{context_.membership.get_incarnation(), keys, true}));
   FTA_FAULT_POINT("write.after_cleanup");
   for (size_t index = 0; index < keys.size(); ++index) apply_state(keys[index].replica_id, states.at(index));
   return {};

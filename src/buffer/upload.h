@@ -15,8 +15,8 @@ class Upload {
  public:
   virtual ~Upload() = default;
 
-  virtual FileId file_id() const = 0;
-  virtual const std::vector<catalog::ReplicaLocation>& replicas() const = 0;
+  virtual FileId get_file_id() const = 0;
+  virtual const std::vector<catalog::ReplicaLocation>& get_replicas() const = 0;
 
   // Appends `data` to both replicas. Any length works; 256 KiB to 1 MiB is fastest. Errors: buffer_full or too_large
   // (an upload of unknown size outgrew the buffer, or the disk is full), invalid_argument (beyond the declared size),

@@ -38,7 +38,7 @@ class Catalog::Implementation {
   Result<json::value> execute_one(const std::string& function, Lane lane, const std::string& request,
                                   double deadline_s) {
     return unwrap_response(
-        std::move(FTA_TRY(transport.execute(function, lane, "[" + request + "]", deadline_s)).front()));
+        std::move(FTA_TRY(transport.execute_with_retries(function, lane, "[" + request + "]", deadline_s)).front()));
   }
 
   Result<json::value> execute_batched(const std::string& function, std::string request, double deadline_s) {
@@ -107,7 +107,7 @@ class Catalog::Implementation {
       requests.append(requests.empty() ? "[" : ",").append(call->request);
       deadline_s = std::min(deadline_s, call->deadline_s);
     }
-    Result<json::array> values = transport.execute(function, Lane::batched, requests + "]", deadline_s);
+    Result<json::array> values = transport.execute_with_retries(function, Lane::batched, requests + "]", deadline_s);
     std::vector<Result<json::value>> responses;
     for (size_t index = 0; index < batch.size(); ++index) {
       if (values) {

@@ -101,8 +101,8 @@ Status Connection::wait_for_result(const AbandonCheck& should_abandon) {
   }
 }
 
-Result<std::string> Connection::execute(const std::string& sql, const std::vector<const char*>& parameters,
-                                        const AbandonCheck& should_abandon, int column_index) {
+Result<std::string> Connection::execute_sql(const std::string& sql, const std::vector<const char*>& parameters,
+                                            const AbandonCheck& should_abandon, int column_index) {
   warning_.clear();
   const int is_sent = parameters.empty()
                           ? PQsendQuery(connection_, sql.c_str())

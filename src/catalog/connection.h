@@ -32,8 +32,8 @@ class Connection {
   // reports success without being replicated (R1). Errors:
   //   unavailable  the outcome is unknown, or a repeat can succeed
   //   internal     the transaction was rolled back, and would be again
-  Result<std::string> execute(const std::string& sql, const std::vector<const char*>& parameters,
-                              const AbandonCheck& should_abandon, int column_index = 0);
+  Result<std::string> execute_sql(const std::string& sql, const std::vector<const char*>& parameters,
+                                  const AbandonCheck& should_abandon, int column_index = 0);
 
   // False if it is broken, is still busy with an abandoned query, or no longer leads to a primary.
   bool is_reusable() const;

@@ -74,12 +74,12 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   const RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain,
                              generate_random_id()};
   self->registration_ = FTA_TRY(wait_for_catalog([&] { return self->catalog_->call(request); }));
-  self->ids_ = std::make_unique<IdGenerator>(self->incarnation());
+  self->ids_ = std::make_unique<IdGenerator>(self->get_incarnation());
   const double wait_s = config.settings.catalog_wait_s;
   FTA_TRY(wait_for_catalog([&] { return self->refresh_nodes(wait_s); }));
   self->save_position();
-  spdlog::info("joined cluster {} with node_id={} incarnation={}", config.cluster_id, self->node_id(),
-               self->incarnation());
+  spdlog::info("joined cluster {} with node_id={} incarnation={}", config.cluster_id, self->get_node_id(),
+               self->get_incarnation());
 
   // Separate threads, so that a slow disk cannot delay the heartbeat. Every node reads the list of all nodes, so the
   // interval of that grows with the cluster: all together read at most 100 lists and 8,000 rows a second.
@@ -109,7 +109,7 @@ Membership::~Membership() {
 
 void Membership::send_heartbeat() {
   const std::lock_guard send_lock(send_mutex_);
-  SendHeartbeat heartbeat{.incarnation = incarnation()};
+  SendHeartbeat heartbeat{.incarnation = get_incarnation()};
   {
     const std::lock_guard lock(reporter_mutex_);
     if (reporter_) reporter_(heartbeat.report);
@@ -127,7 +127,7 @@ void Membership::save_position() {
   const Status status = replace_file(state_path_, format_json(NodeState{.cluster_id = cluster_id_,
                                                                         .node_name = node_name_,
                                                                         .position = catalog_->get_position(),
-                                                                        .incarnation = incarnation()}));
+                                                                        .incarnation = get_incarnation()}));
   if (!has_save_failed_.exchange(!status) && !status)
     spdlog::error("cannot save the catalog position: {}", status.error().message);
 }

@@ -25,10 +25,10 @@ class Membership {
   // Makes only the check of join, without waiting for a backup node.
   static Status check_catalog(const ClusterConfig& config, const NodeConfig& node, double timeout_s);
 
-  Catalog& catalog() { return *catalog_; }
-  NodeId node_id() const { return registration_.node_id; }
-  Incarnation incarnation() const { return registration_.incarnation; }
-  IdGenerator& ids() { return *ids_; }
+  Catalog& get_catalog() { return *catalog_; }
+  NodeId get_node_id() const { return registration_.node_id; }
+  Incarnation get_incarnation() const { return registration_.incarnation; }
+  IdGenerator& get_id_generator() { return *ids_; }
 
   // All nodes, as of about one heartbeat interval ago. A hint for placement and routing, never for safety.
   std::shared_ptr<const NodeList> get_nodes() const;

@@ -57,7 +57,7 @@ Status migrate_schema(Connection& connection, const ClusterConfig& config, const
                                          migration_count, migration_count, functions_crc32c)),
       fmt::arg("cluster_id", config.cluster_id), fmt::arg("tape_copies", config.settings.tape_copies),
       fmt::arg("migration_count", migration_count), fmt::arg("functions_crc32c", functions_crc32c));
-  FTA_TRY(connection.execute(script, {}, should_abandon));
+  FTA_TRY(connection.execute_sql(script, {}, should_abandon));
   return {};
 }
 

@@ -42,11 +42,11 @@ Transport::Transport(const ClusterConfig& config, CatalogOptions options)
   FTA_CHECK(!members_.empty());
 }
 
-Result<json::array> Transport::execute(const std::string& function, Lane lane, const std::string& requests,
-                                       double deadline_s) {
+Result<json::array> Transport::execute_with_retries(const std::string& function, Lane lane, const std::string& requests,
+                                                    double deadline_s) {
   bool has_failed = false;
   for (double delay_s = 0.002;; delay_s = std::min(2 * delay_s, kMaxRetryDelayS)) {
-    Result<json::array> responses = attempt(function, lane, requests, deadline_s);
+    Result<json::array> responses = attempt_batch(function, lane, requests, deadline_s);
     if (responses) return responses;
     Error& error = responses.error();
     if (error.code == ErrorCode::halted && options_.on_halt) options_.on_halt(error);
@@ -65,9 +65,9 @@ Result<json::array> Transport::execute(const std::string& function, Lane lane, c
   }
 }
 
-Result<json::array> Transport::attempt(const std::string& function, Lane lane, const std::string& requests,
-                                       double deadline_s) {
-  PooledConnection pooled = FTA_TRY(acquire(lane, deadline_s));
+Result<json::array> Transport::attempt_batch(const std::string& function, Lane lane, const std::string& requests,
+                                             double deadline_s) {
+  PooledConnection pooled = FTA_TRY(acquire_connection(lane, deadline_s));
   if (lane == Lane::control) deadline_s = std::min(deadline_s, get_monotonic_s() + kProbeTimeoutS);
   Result<json::array> responses = execute_batch(*pooled.connection, function, requests, [&] {
     return is_shut_down_ || pooled.member_index != primary_index_ || get_monotonic_s() > deadline_s;
@@ -82,7 +82,7 @@ Result<json::array> Transport::attempt(const std::string& function, Lane lane, c
                                      responses ? "the connection was lost" : responses.error().message);
     }
   }
-  release(lane, std::move(pooled));
+  release_connection(lane, std::move(pooled));
   if (responses && lane != Lane::control && FTA_INJECT_ERROR(("catalog.lose_reply." + function).c_str())) {
     return make_error(ErrorCode::unavailable, "injected loss of the reply");
   }
@@ -92,13 +92,13 @@ Result<json::array> Transport::attempt(const std::string& function, Lane lane, c
 Result<json::array> Transport::execute_batch(Connection& connection, const std::string& function,
                                              const std::string& requests, const AbandonCheck& should_abandon) {
   const std::string text = FTA_TRY(
-      connection.execute("SELECT fta.execute_batch($1, $2, $3)",
-                         {function.c_str(), requests.c_str(), members_.size() > 1 ? "t" : "f"}, should_abandon));
+      connection.execute_sql("SELECT fta.execute_batch($1, $2, $3)",
+                             {function.c_str(), requests.c_str(), members_.size() > 1 ? "t" : "f"}, should_abandon));
   if (config_.settings.backup_nodes > 0 && options_.waits_for_backup) {
     const char* needs_backup = config_.settings.backup_is_synchronous ? "t" : "f";
     FTA_TRY(connection
-                .execute("SELECT fta.wait_for_backup($1, $2)", {needs_backup, members_.size() > 1 ? "t" : "f"},
-                         should_abandon)
+                .execute_sql("SELECT fta.wait_for_backup($1, $2)", {needs_backup, members_.size() > 1 ? "t" : "f"},
+                             should_abandon)
                 .and_then([](const std::string& outcome) { return parse_json(outcome); })
                 .and_then(unwrap_response));
   }
@@ -110,15 +110,15 @@ Result<json::array> Transport::execute_batch(Connection& connection, const std::
 
 Status Transport::execute_utility_statement(const std::string& sql, const std::stop_token& stop) {
   // The control lane does not count against catalog_connections, and the statement can take minutes.
-  PooledConnection pooled = FTA_TRY(acquire(Lane::control, get_monotonic_s() + kProbeTimeoutS));
-  const Result<std::string> outcome = pooled.connection->execute(
+  PooledConnection pooled = FTA_TRY(acquire_connection(Lane::control, get_monotonic_s() + kProbeTimeoutS));
+  const Result<std::string> outcome = pooled.connection->execute_sql(
       sql, {}, [&] { return is_shut_down_ || stop.stop_requested() || pooled.member_index != primary_index_; });
-  release(Lane::control, std::move(pooled));
+  release_connection(Lane::control, std::move(pooled));
   FTA_TRY(outcome);
   return {};
 }
 
-Result<Transport::PooledConnection> Transport::acquire(Lane lane, double deadline_s) {
+Result<Transport::PooledConnection> Transport::acquire_connection(Lane lane, double deadline_s) {
   {
     std::unique_lock lock(mutex_);
     const int limit = std::max(2, config_.settings.catalog_connections);
@@ -137,7 +137,7 @@ Result<Transport::PooledConnection> Transport::acquire(Lane lane, double deadlin
     }
   }
   Result<PooledConnection> pooled = search_limiter_.admit_search(get_monotonic_s()).and_then([&] {
-    Result<PooledConnection> connected = connect(deadline_s);
+    Result<PooledConnection> connected = open_connection(deadline_s);
     if (connected) {
       search_limiter_.record_success();
     } else {
@@ -145,11 +145,11 @@ Result<Transport::PooledConnection> Transport::acquire(Lane lane, double deadlin
     }
     return connected;
   });
-  if (!pooled) release(lane, {});
+  if (!pooled) release_connection(lane, {});
   return pooled;
 }
 
-void Transport::release(Lane lane, PooledConnection pooled) {
+void Transport::release_connection(Lane lane, PooledConnection pooled) {
   const std::lock_guard lock(mutex_);
   active_count_ -= static_cast<int>(lane != Lane::control);
   bulk_count_ -= static_cast<int>(lane == Lane::bulk);
@@ -159,7 +159,7 @@ void Transport::release(Lane lane, PooledConnection pooled) {
   released_.notify_all();
 }
 
-Result<Transport::PooledConnection> Transport::connect(double deadline_s) {
+Result<Transport::PooledConnection> Transport::open_connection(double deadline_s) {
   std::vector<std::string> messages;
   const size_t first_index = candidate_index_;
   for (size_t offset = 0; offset < members_.size(); ++offset) {

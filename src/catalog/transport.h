@@ -21,7 +21,8 @@ class Transport {
 
   // Runs `function` on each element of the JSON array `requests` in one replicated transaction, and returns the
   // responses. Repeats it after a transient error until the monotonic time `deadline_s`.
-  Result<json::array> execute(const std::string& function, Lane lane, const std::string& requests, double deadline_s);
+  Result<json::array> execute_with_retries(const std::string& function, Lane lane, const std::string& requests,
+                                           double deadline_s);
 
   Status execute_utility_statement(const std::string& sql, const std::stop_token& stop);
 
@@ -36,12 +37,13 @@ class Transport {
     size_t member_index = 0;
   };
 
-  Result<json::array> attempt(const std::string& function, Lane lane, const std::string& requests, double deadline_s);
+  Result<json::array> attempt_batch(const std::string& function, Lane lane, const std::string& requests,
+                                    double deadline_s);
   Result<json::array> execute_batch(Connection& connection, const std::string& function, const std::string& requests,
                                     const AbandonCheck& should_abandon);
-  Result<PooledConnection> acquire(Lane lane, double deadline_s);
-  void release(Lane lane, PooledConnection pooled);
-  Result<PooledConnection> connect(double deadline_s);
+  Result<PooledConnection> acquire_connection(Lane lane, double deadline_s);
+  void release_connection(Lane lane, PooledConnection pooled);
+  Result<PooledConnection> open_connection(double deadline_s);
   Status check_member(Connection& connection, double deadline_s, size_t member_index);
   void set_primary(size_t member_index);
 

@@ -143,7 +143,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   }
   if (std::fflush(stdout) != 0)
     return report_outcome(mark_as_local<void>(make_system_error("write", "standard output")));
-  return report_outcome(cluster_outcome ? commands.outcome() : mark_as_local(cluster_outcome));
+  return report_outcome(cluster_outcome ? commands.get_outcome() : mark_as_local(cluster_outcome));
 }
 
 }  // namespace fta::cli

@@ -28,7 +28,7 @@ class CommandSet {
   // Throws a usage error without --dir.
   const std::string& get_directory() const;
   bool is_json() const { return is_json_; }
-  Status& outcome() { return outcome_; }
+  Status& get_outcome() { return outcome_; }
 
  private:
   Result<client::ClientOptions> find_cluster() const;

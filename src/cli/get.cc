@@ -69,19 +69,19 @@ class TreeDownload {
         job_count_(job_count),
         get_local_path_(std::move(get_local_path)),
         batch_(batch),
-        call_options_(session.make_transfer_options(batch.progress())) {}
+        call_options_(session.make_transfer_options(batch.get_progress())) {}
 
-  Status run() {
+  Status run_download() {
     std::vector<std::string> online_paths;
     FTA_TRY(run_in_parallel(tree_.files.size(), job_count_,
-                            [&](size_t index) { return classify(tree_.files[index], online_paths); }));
+                            [&](size_t index) { return classify_file(tree_.files[index], online_paths); }));
     do {
       std::vector<std::string> request_ids;
       Status status = run_round(std::exchange(online_paths, {}), request_ids);
       for (const std::string& request_id : request_ids) {
         const Status deleted = session_.client.delete_stage_request(request_id);
         if (!deleted)
-          batch_.progress().print_notice(add_subject("stage request " + request_id, deleted.error()).message);
+          batch_.get_progress().print_notice(add_subject("stage request " + request_id, deleted.error()).message);
       }
       if (!status) return status;
     } while (!offline_paths_.empty());
@@ -89,7 +89,7 @@ class TreeDownload {
   }
 
  private:
-  Status classify(const RemoteFile& file, std::vector<std::string>& online_paths) {
+  Status classify_file(const RemoteFile& file, std::vector<std::string>& online_paths) {
     using catalog::Locality;
     const Result<bool> is_present = has_local_copy(get_local_path_(file.path), file);
     if (is_present != false) {
@@ -106,11 +106,11 @@ class TreeDownload {
     const std::vector<std::string> staged_paths = std::exchange(offline_paths_, {});
     FTA_TRY(submit_stage_requests(session_.client, staged_paths, kPinLifetimeS, request_ids));
     if (!staged_paths.empty()) {
-      batch_.progress().print_notice(
+      batch_.get_progress().print_notice(
           fmt::format("recalling {} from tape", format_count(std::ssize(staged_paths), "file")));
     }
     FTA_TRY(download_files(online_paths));
-    return wait_for_recalls(session_, request_ids, batch_.progress(),
+    return wait_for_recalls(session_, request_ids, batch_.get_progress(),
                             [&](const std::string& request_id, const auto& paths) -> Status {
                               FTA_TRY(download_files(paths));
                               return session_.client.release_files(request_id, paths);
@@ -174,7 +174,8 @@ Status get_files(const Session& session, const TransferOptions& options) {
   int64_t total_bytes = 0;
   for (const RemoteFile& file : tree.files) total_bytes += file.size;
   TransferBatch batch(session, tree.files.size(), total_bytes);
-  return batch.finish("Downloaded", TreeDownload(session, tree, options.job_count, get_local_path, batch).run());
+  return batch.finish("Downloaded",
+                      TreeDownload(session, tree, options.job_count, get_local_path, batch).run_download());
 }
 
 }  // namespace fta::cli

@@ -93,7 +93,8 @@ Result<bool> upload_file(client::Client& client, const LocalFile& local, bool ma
     const bool is_last = offset + std::ssize(buffer) == local.size;
     if (is_short ||
         (is_last && (file.get_size() != local.size || fs::last_write_time(local.local_path, ignored) != modified_at))) {
-      return make_error(ErrorCode::invalid_argument, "{} changed during the upload; nothing was stored", file.path());
+      return make_error(ErrorCode::invalid_argument, "{} changed during the upload; nothing was stored",
+                        file.get_path());
     }
     set_offset(offset);
     return {};
@@ -148,7 +149,7 @@ Status put_files(const Session& session, const TransferOptions& options) {
   int64_t total_bytes = 0;
   for (const LocalFile& file : tree.files) total_bytes += file.size;
   TransferBatch batch(session, tree.files.size(), total_bytes);
-  const client::CallOptions call_options = session.make_transfer_options(batch.progress());
+  const client::CallOptions call_options = session.make_transfer_options(batch.get_progress());
   const Status outcome = run_in_parallel(tree.files.size(), options.job_count, [&](size_t index) {
     const LocalFile& file = tree.files[index];
     return batch.run_transfer(file.path, file.size, [&](const auto& set_offset) {

@@ -58,7 +58,7 @@ Status dump_tape(const DumpOptions& options, bool is_json) {
     total_bytes += header.size;
     return {};
   });
-  const tape::Label& label = reader.label();
+  const tape::Label& label = reader.get_label();
   const json::value listing = json::object{{"cluster_id", label.cluster_id},
                                            {"tape_id", label.tape_id.value},
                                            {"generation", label.generation},

@@ -33,7 +33,7 @@ class TransferBatch {
   TransferBatch(const Session& session, int64_t file_count, int64_t total_bytes)
       : session_(session), file_count_(file_count), progress_(file_count, total_bytes) {}
 
-  Progress& progress() { return progress_; }
+  Progress& get_progress() { return progress_; }
 
   // Reports a failure that concerns only this file, and returns any other, which the remaining files would meet too.
   // not_on_disk is returned and not reported.

@@ -167,7 +167,7 @@ Result<std::vector<catalog::StageFile>> Client::poll_stage_request(const std::st
 
 Status Client::delete_stage_request(const std::string& request_id, const CallOptions& options) {
   const http::ClientRequest request{"DELETE", "/api/v1/stage/" + http::encode_component(request_id)};
-  return transport_->retry(request, CallKind::long_mutation, options, [&](Attempt& attempt) -> Status {
+  return transport_->retry_request(request, CallKind::long_mutation, options, [&](Attempt& attempt) -> Status {
     const http::Response response = FTA_TRY(transport_->get_http_client().send(attempt.request));
     // An earlier attempt, whose answer was lost, can have removed the request.
     if (response.is_success() || (response.status == 404 && attempt.index > 0)) return {};

@@ -21,7 +21,7 @@ http::Handler answer_with_error(ErrorCode code) {
 // Serves the requested range of `content`, and closes the connection after `max_bytes`.
 http::Handler serve_content(const std::string& content, const std::string& etag, size_t max_bytes = SIZE_MAX) {
   return [=](http::Exchange& exchange) -> Status {
-    const std::string range(exchange.request().headers.get("Range"));
+    const std::string range(exchange.get_request().headers.get("Range"));
     const size_t offset = range.empty() ? 0 : std::stoul(range.substr(strlen("bytes=")));
     const http::Headers headers{{"ETag", etag}, {"Digest", format_digest(content)}};
     FTA_TRY(exchange.begin_response(offset == 0 ? 200 : 206, headers, content.size() - offset));
@@ -31,7 +31,7 @@ http::Handler serve_content(const std::string& content, const std::string& etag,
 
 http::Handler store_content(const std::string& suffix = "") {
   return [=](http::Exchange& exchange) -> Status {
-    return exchange.respond({201, {{"Digest", format_digest(FTA_TRY(exchange.read_body()) + suffix)}}});
+    return exchange.send_response({201, {{"Digest", format_digest(FTA_TRY(exchange.read_body()) + suffix)}}});
   };
 }
 
@@ -42,7 +42,7 @@ class ClientTest : public testing::Test {
     ClientOptions options{.token = "secret"};
     for (auto& server : servers_) {
       server = http::Server::start({}, [this](http::Exchange& exchange) {
-                 return take_handler(exchange.request())(exchange);
+                 return take_handler(exchange.get_request())(exchange);
                }).value();
       options.endpoints.push_back(fmt::format("http://127.0.0.1:{}", server->get_port()));
     }
@@ -63,7 +63,7 @@ class ClientTest : public testing::Test {
     return values;
   }
 
-  Result<FileDigest> upload(const CallOptions& options = {}) {
+  Result<FileDigest> upload_text(const CallOptions& options = {}) {
     const auto source = [this](int64_t offset, std::span<char> buffer) -> Status {
       content_.copy(buffer.data(), buffer.size(), offset);
       return {};
@@ -71,7 +71,7 @@ class ClientTest : public testing::Test {
     return client_->put_file({"/file", std::ssize(content_), source}, options);
   }
 
-  Result<std::string> download(const std::string& prefix = "") {
+  Result<std::string> download_text(const std::string& prefix = "") {
     std::string received = prefix;
     const auto sink = [&](int64_t offset, std::string_view data) -> Status {
       received.resize(offset);
@@ -96,7 +96,7 @@ TEST_F(ClientTest, UploadRetriesOnAnotherNodeUnderOneKey) {
   script_ = {answer_with_error(ErrorCode::buffer_full), answer_with_error(ErrorCode::timeout), store_content()};
   std::vector<ErrorCode> codes;
   const auto record_error = [&](const Error& error, int) { return codes.emplace_back(error.code), true; };
-  EXPECT_EQ(upload({.on_attempt_error = record_error}).value().adler32, compute_adler32(content_));
+  EXPECT_EQ(upload_text({.on_attempt_error = record_error}).value().adler32, compute_adler32(content_));
   EXPECT_THAT(codes, ElementsAre(ErrorCode::buffer_full, ErrorCode::timeout));
   const auto keys = get_header_values("Idempotency-Key");
   EXPECT_THAT(keys, testing::AllOf(testing::SizeIs(3), testing::Each(keys[0]), testing::Each(testing::SizeIs(32))));
@@ -105,43 +105,43 @@ TEST_F(ClientTest, UploadRetriesOnAnotherNodeUnderOneKey) {
 
 TEST_F(ClientTest, UploadDetectsAnotherStoredChecksum) {
   script_ = {store_content("extra")};
-  EXPECT_EQ(upload().error().code, ErrorCode::digest_mismatch);
+  EXPECT_EQ(upload_text().error().code, ErrorCode::digest_mismatch);
 }
 
 TEST_F(ClientTest, PermanentErrorIsNotRetried) {
   script_ = {answer_with_error(ErrorCode::permission_denied), store_content()};
-  EXPECT_EQ(upload().error().code, ErrorCode::permission_denied);
+  EXPECT_EQ(upload_text().error().code, ErrorCode::permission_denied);
 }
 
 TEST_F(ClientTest, TimeoutReturnsTheLastError) {
   script_ = {answer_with_error(ErrorCode::buffer_full)};
-  EXPECT_EQ(upload({.timeout_s = 0}).error().code, ErrorCode::buffer_full);
+  EXPECT_EQ(upload_text({.timeout_s = 0}).error().code, ErrorCode::buffer_full);
   EXPECT_EQ(get_header_values("Host").size(), 1);
-  EXPECT_EQ(upload({.timeout_s = 0.1}).error().code, ErrorCode::buffer_full);
+  EXPECT_EQ(upload_text({.timeout_s = 0.1}).error().code, ErrorCode::buffer_full);
 }
 
 TEST_F(ClientTest, DownloadResumesAfterATruncatedResponse) {
   script_ = {serve_content(content_, "1", kHalf), serve_content(content_, "1")};
-  EXPECT_TRUE(download() == content_);
+  EXPECT_TRUE(download_text() == content_);
   EXPECT_THAT(get_header_values("Range"), ElementsAre("", "bytes=1048576-"));
 }
 
 TEST_F(ClientTest, DownloadRestartsIfTheFileWasReplaced) {
   const std::string replacement(2 * kHalf, 'c');
   script_ = {serve_content(content_, "1", kHalf), serve_content(replacement, "2")};
-  EXPECT_TRUE(download() == replacement);
+  EXPECT_TRUE(download_text() == replacement);
 }
 
 TEST_F(ClientTest, DownloadRestartsIfTheResumedPrefixIsWrong) {
   script_ = {serve_content(content_, "1")};
-  EXPECT_TRUE(download("wrong") == content_);
+  EXPECT_TRUE(download_text("wrong") == content_);
   EXPECT_THAT(get_header_values("Range"), ElementsAre("bytes=5-", ""));
 }
 
 TEST_F(ClientTest, RedirectDoesNotReceiveTheToken) {
   const http::Response redirect{307, {{"Location", endpoint_ + "/file?signature=1"}}};
-  script_ = {[=](http::Exchange& exchange) { return exchange.respond(redirect); }, serve_content(content_, "1")};
-  EXPECT_TRUE(download() == content_);
+  script_ = {[=](http::Exchange& exchange) { return exchange.send_response(redirect); }, serve_content(content_, "1")};
+  EXPECT_TRUE(download_text() == content_);
   EXPECT_THAT(get_header_values("Authorization"), ElementsAre("Bearer secret", ""));
 }
 

@@ -68,7 +68,7 @@ struct DownloadState {
   FileDigest received;
   std::string etag;
 
-  tl::unexpected<Error> restart(ErrorCode code, const std::string& reason) {
+  tl::unexpected<Error> restart_download(ErrorCode code, const std::string& reason) {
     *this = {.received = {0, kInitialAdler32}};
     return tl::unexpected(Error{code, reason});
   }
@@ -80,24 +80,25 @@ Result<std::unique_ptr<http::Stream>> open_content(const http::Client& client, A
   if (attempt.index % 2 == 1) attempt.request.headers.set("Prefer", "no-redirect");
   while (true) {
     auto stream = FTA_TRY(client.open_download(attempt.request));
-    if (stream->head().is_success()) return stream;
+    if (stream->get_head().is_success()) return stream;
     const http::Response response = FTA_TRY(stream->read_response(kMaxProblemBytes));
-    if (response.status == 416) return state.restart(ErrorCode::unavailable, "the file was replaced by a shorter one");
+    if (response.status == 416)
+      return state.restart_download(ErrorCode::unavailable, "the file was replaced by a shorter one");
     if (!attempt.follow_redirect(response)) return tl::unexpected(http::parse_problem_response(response));
   }
 }
 
 Status receive_content(http::Stream& stream, const Download& download, Attempt& attempt, DownloadState& state) {
-  const uint32_t expected_adler32 = FTA_TRY(parse_digest(stream.head()));
-  const std::string etag(stream.head().headers.get("ETag"));
-  if (stream.head().status != 206) {
+  const uint32_t expected_adler32 = FTA_TRY(parse_digest(stream.get_head()));
+  const std::string etag(stream.get_head().headers.get("ETag"));
+  if (stream.get_head().status != 206) {
     state.received = {0, kInitialAdler32};
   } else if (!state.etag.empty() && state.etag != etag) {
-    return state.restart(ErrorCode::unavailable, "the file was replaced during the download");
+    return state.restart_download(ErrorCode::unavailable, "the file was replaced during the download");
   }
   state.etag = etag;
-  if (!stream.content_length()) return make_error(ErrorCode::internal, "the server sent no Content-Length");
-  const int64_t size = state.received.size + *stream.content_length();
+  if (!stream.get_content_length()) return make_error(ErrorCode::internal, "the server sent no Content-Length");
+  const int64_t size = state.received.size + *stream.get_content_length();
   for (Block block(size); state.received.size < size;) {
     const std::span<char> buffer = block.get_prefix(size - state.received.size);
     const std::string_view data(buffer.data(), FTA_TRY(stream.read(buffer)));
@@ -109,8 +110,8 @@ Status receive_content(http::Stream& stream, const Download& download, Attempt& 
   }
   if (state.received.adler32 == expected_adler32) return {};
   attempt.has_progressed = false;
-  return state.restart(ErrorCode::corrupt, fmt::format("received data with Adler-32 {:08x}, expected {:08x}",
-                                                       state.received.adler32, expected_adler32));
+  return state.restart_download(ErrorCode::corrupt, fmt::format("received data with Adler-32 {:08x}, expected {:08x}",
+                                                                state.received.adler32, expected_adler32));
 }
 
 }  // namespace
@@ -121,7 +122,7 @@ Result<FileDigest> Client::put_file(const Upload& upload, const CallOptions& opt
   if (upload.adler32) request.headers.set("Digest", fmt::format("adler32={:08x}", *upload.adler32));
   uint32_t sent_adler32 = kInitialAdler32;  // Outlives its attempt: a repeat can be answered before its body is sent.
   http::Response response;
-  FTA_TRY(transport_->retry(request, CallKind::long_mutation, options, [&](Attempt& attempt) -> Status {
+  FTA_TRY(transport_->retry_request(request, CallKind::long_mutation, options, [&](Attempt& attempt) -> Status {
     do {
       response = FTA_TRY(exchange_upload(transport_->get_http_client(), upload, attempt, sent_adler32));
     } while (attempt.follow_redirect(response));
@@ -140,7 +141,7 @@ Result<FileDigest> Client::put_file(const Upload& upload, const CallOptions& opt
 Result<FileDigest> Client::get_file(const Download& download, const CallOptions& options) {
   const http::ClientRequest request{.url = http::encode_path(download.path), .headers = {{"Want-Digest", "adler32"}}};
   DownloadState state{.received = {download.offset, download.adler32}};
-  FTA_TRY(transport_->retry(request, CallKind::long_running, options, [&](Attempt& attempt) -> Status {
+  FTA_TRY(transport_->retry_request(request, CallKind::long_running, options, [&](Attempt& attempt) -> Status {
     const auto stream = open_content(transport_->get_http_client(), attempt, state);
     if (stream) return receive_content(**stream, download, attempt, state);
     attempt.is_final = stream.error().code == ErrorCode::not_on_disk && !download.waits_for_disk;

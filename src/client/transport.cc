@@ -21,7 +21,7 @@ double draw_fraction() {
   return std::uniform_real_distribution<>()(generator);
 }
 
-double double_repeatedly(double first, int count, double limit) {
+double compute_backoff_s(double first, int count, double limit) {
   return std::min(std::ldexp(first, std::min(count, 20)), limit);
 }
 
@@ -55,8 +55,8 @@ size_t Transport::select_endpoint(size_t first_index) const {
   return first_index % count;
 }
 
-Status Transport::retry(http::ClientRequest request, CallKind kind, const CallOptions& options,
-                        const std::function<Status(Attempt&)>& run_attempt) {
+Status Transport::retry_request(http::ClientRequest request, CallKind kind, const CallOptions& options,
+                                const std::function<Status(Attempt&)>& run_attempt) {
   request.stop = options.stop;
   request.headers.set("Authorization", "Bearer " + (options.token.empty() ? options_.token : options.token));
   if (kind == CallKind::mutation || kind == CallKind::long_mutation) {
@@ -71,7 +71,7 @@ Status Transport::retry(http::ClientRequest request, CallKind kind, const CallOp
     Attempt attempt{.request = request, .index = index};
     attempt.request.url.insert(0, options_.endpoints[endpoint_index]);
     if (timeout_s > 0 && (kind == CallKind::quick || kind == CallKind::mutation)) {
-      attempt.request.io_timeout_s = double_repeatedly(kFirstQuickTimeoutS, index, options_.attempt_timeout_s);
+      attempt.request.io_timeout_s = compute_backoff_s(kFirstQuickTimeoutS, index, options_.attempt_timeout_s);
     }
     const double started_at_s = get_monotonic_s();
     Status status = run_attempt(attempt);
@@ -87,7 +87,7 @@ Status Transport::retry(http::ClientRequest request, CallKind kind, const CallOp
     if (attempt.has_progressed) deadline_s = now_s + timeout_s;
     if (index + 1 < immediate_count) continue;
     if (now_s >= deadline_s) return status;
-    const double backoff_s = double_repeatedly(kFirstBackoffS, index + 1 - immediate_count, kMaxBackoffS);
+    const double backoff_s = compute_backoff_s(kFirstBackoffS, index + 1 - immediate_count, kMaxBackoffS);
     if (!sleep_for(std::min(backoff_s * (0.5 + draw_fraction()), deadline_s - now_s), options.stop)) {
       return make_error(ErrorCode::cancelled, "cancelled after: {}", error.message);
     }
@@ -96,7 +96,7 @@ Status Transport::retry(http::ClientRequest request, CallKind kind, const CallOp
 
 Result<http::Response> Transport::send(http::ClientRequest request, CallKind kind, const CallOptions& options) {
   http::Response response;
-  FTA_TRY(retry(std::move(request), kind, options, [&](Attempt& attempt) -> Status {
+  FTA_TRY(retry_request(std::move(request), kind, options, [&](Attempt& attempt) -> Status {
     response = FTA_TRY(http_client_.send(attempt.request));
     if (!response.is_success()) return tl::unexpected(http::parse_problem_response(response));
     return {};

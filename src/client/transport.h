@@ -31,8 +31,8 @@ class Transport {
   explicit Transport(ClientOptions options);
 
   // Calls `run_attempt` with a copy of `request`, whose url is a target, on one endpoint after another.
-  Status retry(http::ClientRequest request, CallKind kind, const CallOptions& options,
-               const std::function<Status(Attempt&)>& run_attempt);
+  Status retry_request(http::ClientRequest request, CallKind kind, const CallOptions& options,
+                       const std::function<Status(Attempt&)>& run_attempt);
 
   // Returns a 2xx response.
   Result<http::Response> send(http::ClientRequest request, CallKind kind, const CallOptions& options);

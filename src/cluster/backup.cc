@@ -61,7 +61,7 @@ class BackupNode {
   BackupNode(const ClusterConfig& config, const NodeConfig& node, const Members& members)
       : config_(config), node_(node), members_(members) {}
 
-  Status advance() {
+  Status advance_backup() {
     const NodeConfig* primary = nullptr;
     for (const auto& [name, state] : members_.get_states()) {
       if (state.is_primary && (primary == nullptr || primary == primary_)) primary = members_.find_node(name);
@@ -106,7 +106,7 @@ class BackupNode {
         "pg_replication_slots)",
         slot_name);
     const double deadline_s = get_monotonic_s() + kCatalogTimeoutS;
-    FTA_TRY(FTA_TRY(connect_as_superuser(members_, *primary_))->execute(sql, {}, [&] {
+    FTA_TRY(FTA_TRY(connect_as_superuser(members_, *primary_))->execute_sql(sql, {}, [&] {
       return get_monotonic_s() > deadline_s;
     }));
     stream_pid_ = FTA_TRY(start_child(make_command(
@@ -189,11 +189,12 @@ Status run_backup_node(const fs::path& config_path, const std::string& name) {
   const ClusterConfig config = FTA_TRY(load_cluster_config(config_path));
   FTA_TRY(node::configure_logging(name, config.settings.log_level));
   const Members members(config, FTA_TRY(read_secrets(config.secrets_directory)));
-  const auto node = std::ranges::find(members.backup_nodes(), name, &NodeConfig::name);
-  if (node == members.backup_nodes().end()) return make_error(ErrorCode::not_found, "no backup node is named {}", name);
+  const auto node = std::ranges::find(members.get_backup_nodes(), name, &NodeConfig::name);
+  if (node == members.get_backup_nodes().end())
+    return make_error(ErrorCode::not_found, "no backup node is named {}", name);
   ::umask(077);
   ::signal(SIGPIPE, SIG_IGN);
-  ::setenv("PGPASSWORD", members.secrets().superuser_password.c_str(), 1);
+  ::setenv("PGPASSWORD", members.get_secrets().superuser_password.c_str(), 1);
   get_own_tag();
 
   // As a member, the node appears in `fta status`, and records the catalog position for check_catalog. Joining waits
@@ -216,7 +217,7 @@ Status run_backup_node(const fs::path& config_path, const std::string& name) {
   for (BackupNode backup(config, *node, members);; sleep_for(kPollIntervalS)) {
     std::string message;
     try {
-      if (const Status status = backup.advance(); !status) message = status.error().message;
+      if (const Status status = backup.advance_backup(); !status) message = status.error().message;
     } catch (const fs::filesystem_error& error) {
       message = error.what();
     }
@@ -241,7 +242,7 @@ Status restore_catalog(const fs::path& directory, const std::string& name, const
   const std::vector<fs::path> bases = list_bases(chain);
   if (bases.empty()) return make_error(ErrorCode::not_found, "{} has no complete base backup", chain.string());
 
-  const fs::path programs = host.config().settings.postgresql_bin_directory;
+  const fs::path programs = host.get_config().settings.postgresql_bin_directory;
   const fs::path staging = destination.string() + ".new";
   FTA_TRY(create_synced_directories(node.data_directory));
   fs::remove_all(staging);

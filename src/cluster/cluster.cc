@@ -56,23 +56,24 @@ Result<ClusterConfig> read_cluster_config(const std::filesystem::path& directory
 
 Result<ClusterStatus> get_cluster_status(const std::filesystem::path& directory) {
   Host host = FTA_TRY(Host::open(directory));
-  const auto states = Members(host.config(), FTA_TRY(read_secrets(host.config().secrets_directory))).get_states();
+  const auto states =
+      Members(host.get_config(), FTA_TRY(read_secrets(host.get_config().secrets_directory))).get_states();
   const bool has_primary =
       std::any_of(states.begin(), states.end(), [](const auto& entry) { return entry.second.is_primary; });
-  const std::string scheduler_name = has_primary ? find_scheduler_leader(host.config()) : "";
-  for (NodeStatus& node : host.status().nodes) {
+  const std::string scheduler_name = has_primary ? find_scheduler_leader(host.get_config()) : "";
+  for (NodeStatus& node : host.get_status().nodes) {
     const auto state = states.find(node.name);
     node.is_leader = state == states.end() ? node.pid != 0 && node.name == scheduler_name : state->second.is_primary;
     node.detail = state == states.end() ? "" : describe_member(state->second);
   }
-  return host.status();
+  return host.get_status();
 }
 
 Status stop_cluster(const std::filesystem::path& directory) {
   const File lock = FTA_TRY(Host::lock(directory));
   Host host = FTA_TRY(Host::open(directory));
   std::vector<NodeStatus*> nodes;
-  for (NodeStatus& node : host.status().nodes) nodes.push_back(&node);
+  for (NodeStatus& node : host.get_status().nodes) nodes.push_back(&node);
   return host.stop_nodes(nodes);
 }
 
@@ -93,8 +94,9 @@ Status start_node(const std::filesystem::path& directory, const std::string& nam
     if (node.pid != 0) return {};
     FTA_TRY(kill_processes({host.get_tag(node)}));
     // Renews the claim on the ports if every node was down. Otherwise the running nodes hold it.
-    const auto ports = PortReservation::try_reserve(host.config().nodes.front().port, count_ports(host.config()));
-    return host.start_node(node, ports ? ports->descriptors() : std::vector<int>());
+    const auto ports =
+        PortReservation::try_reserve(host.get_config().nodes.front().port, count_ports(host.get_config()));
+    return host.start_node(node, ports ? ports->get_descriptors() : std::vector<int>());
   });
 }
 

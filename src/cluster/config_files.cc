@@ -111,24 +111,26 @@ Status check_name(std::string_view kind, const std::string& name) {
   return make_error(ErrorCode::invalid_argument, "{} name \"{}\" must be 1 to 48 of a-z, 0-9, '.' and '-'", kind, name);
 }
 
-std::string choose(const std::string& value, const std::string& fallback) { return value.empty() ? fallback : value; }
+std::string get_value_or(const std::string& value, const std::string& fallback) {
+  return value.empty() ? fallback : value;
+}
 
 Result<NodeConfig> make_node(const InventoryHost& host, const InventoryNode& entry, int default_port) {
   if (!entry.role) return make_error(ErrorCode::invalid_argument, "a node of host {} has no role", host.name);
-  NodeConfig node{.name = choose(entry.name, host.name + "-" + get_name(*entry.role)),
+  NodeConfig node{.name = get_value_or(entry.name, host.name + "-" + get_name(*entry.role)),
                   .role = *entry.role,
                   .host = host.address,
-                  .listen_address = choose(host.listen_address, host.address),
+                  .listen_address = get_value_or(host.listen_address, host.address),
                   .port = entry.port == 0 ? default_port : entry.port,
                   .failure_domain = host.failure_domain};
   FTA_TRY(check_name("node", node.name));
-  node.data_directory = std::filesystem::path(host.directory) / choose(entry.data_directory, node.name);
+  node.data_directory = std::filesystem::path(host.directory) / get_value_or(entry.data_directory, node.name);
   if (node.port < 1 || node.port > 65536 - get_port_count(node.role)) {
     return make_error(ErrorCode::invalid_argument, "node {} has the invalid port {}", node.name, node.port);
   }
   if (node.role != Role::tape) return node;
   node.drive_count = entry.drives;
-  node.library = choose(entry.library, host.libraries.size() == 1 ? host.libraries[0].name : "");
+  node.library = get_value_or(entry.library, host.libraries.size() == 1 ? host.libraries[0].name : "");
   const auto is_named = [&](const InventoryLibrary& library) { return library.name == node.library; };
   if (entry.drives < 1 || std::none_of(host.libraries.begin(), host.libraries.end(), is_named)) {
     return make_error(ErrorCode::invalid_argument, "tape server {} needs drives and a library on its host", node.name);
@@ -138,14 +140,14 @@ Result<NodeConfig> make_node(const InventoryHost& host, const InventoryNode& ent
 
 Status add_host(InventoryHost& host, ClusterConfig& config) {
   FTA_TRY(check_name("host", host.name));
-  host.address = choose(host.address, host.name);
-  host.failure_domain = choose(host.failure_domain, host.name);
+  host.address = get_value_or(host.address, host.name);
+  host.failure_domain = get_value_or(host.failure_domain, host.name);
   for (InventoryLibrary& library : host.libraries) {
-    library.name = choose(library.name, host.name + "-library");
+    library.name = get_value_or(library.name, host.name + "-library");
     FTA_TRY(check_name("library", library.name));
     if (library.tapes < 1) return make_error(ErrorCode::invalid_argument, "library {} has no tapes", library.name);
     config.libraries.push_back({library.name,
-                                std::filesystem::path(host.directory) / choose(library.directory, library.name),
+                                std::filesystem::path(host.directory) / get_value_or(library.directory, library.name),
                                 host.failure_domain, library.pool, library.tapes});
   }
   int default_port = host.first_port;
@@ -169,7 +171,7 @@ Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::st
   HostPlan plan{
       .config = {.secrets_directory = base_directory / inventory.secrets_directory, .settings = inventory.settings}};
   for (InventoryHost& host : inventory.hosts) {
-    host.directory = base_directory / choose(host.directory, inventory.directory);
+    host.directory = base_directory / get_value_or(host.directory, inventory.directory);
     const size_t first_index = plan.config.nodes.size();
     FTA_TRY(add_host(host, plan.config));
     if (host.name != host_name) continue;

@@ -26,14 +26,14 @@ void Election::record_reservation(const TimelineReservation& reservation) {
   if (reservation.timeline >= reservation_.timeline) reservation_ = reservation;
 }
 
-void Election::force() {
+void Election::request_forced_promotion() {
   spdlog::warn("an operator allows this member to lead without the absent members");
   forced_until_s_ = get_monotonic_s() + kForceDurationS;
 }
 
 Candidacy Election::gather_candidacy() const {
   Candidacy candidacy{.name = node_.name,
-                      .member_count = members_.nodes().size(),
+                      .member_count = members_.get_nodes().size(),
                       .reports = members_.call_all<MemberReport>("/report"),
                       .is_forced = get_monotonic_s() < forced_until_s_};
   candidacy.reports.try_emplace(node_.name);
@@ -46,7 +46,7 @@ Status Election::nominate_self(const EtcdEntry& sync_entry) {
   FTA_TRY(check_promotion(candidacy));
   const std::string nomination = format_json(SyncState{.leader = node_.name});
   if (sync_entry.value == nomination) return {};
-  if (FTA_TRY(etcd_.change_if({{"leader", 0}, {"sync", sync_entry.revision}}, "sync", nomination))) {
+  if (FTA_TRY(etcd_.compare_and_set({{"leader", 0}, {"sync", sync_entry.revision}}, "sync", nomination))) {
     spdlog::info("nominated this member as the primary");
   }
   return {};

@@ -28,7 +28,7 @@ class Election {
   // Decides, once this member's Patroni has taken the leader key.
   Status approve_promotion();
   // For a minute, this member may lead without the absent ones.
-  void force();
+  void request_forced_promotion();
 
   bool is_caught_up() const { return is_caught_up_; }
   void set_caught_up(bool is_caught_up) { is_caught_up_ = is_caught_up; }

@@ -43,13 +43,13 @@ Result<json::value> EtcdClient::send(const std::string& path, const json::value&
                                      const std::string& token) const {
   http::ClientRequest message{"POST", url_ + "/v3" + path, {}, json::serialize(request), kTimeoutS};
   if (!token.empty()) message.headers.set("Authorization", token);
-  const http::Response response = FTA_TRY(members_.client().send(message));
+  const http::Response response = FTA_TRY(members_.get_client().send(message));
   if (response.is_success()) return parse_json(response.body);
   return make_error(ErrorCode::unavailable, "etcd {}: {}", path, response.body);
 }
 
-Result<std::string> EtcdClient::authenticate() {
-  const json::value credentials = {{"name", "root"}, {"password", members_.secrets().etcd_password}};
+Result<std::string> EtcdClient::fetch_token() {
+  const json::value credentials = {{"name", "root"}, {"password", members_.get_secrets().etcd_password}};
   auto response = FTA_TRY(send("/auth/authenticate", credentials).and_then(from_json<AuthenticateResponse>));
   const std::lock_guard lock(mutex_);
   return token_ = response.token;
@@ -63,15 +63,15 @@ Result<json::value> EtcdClient::call(const std::string& path, const json::value&
     auto response = send(path, request, token);
     if (response || response.error().message.find("auth") == std::string::npos) return response;
   }
-  return send(path, request, FTA_TRY(authenticate()));
+  return send(path, request, FTA_TRY(fetch_token()));
 }
 
 Status EtcdClient::enable_authentication() {
-  const auto token = authenticate();
+  const auto token = fetch_token();
   if (token || token.error().message.find("not enabled") == std::string::npos) return token.map([](const auto&) {});
   // Members race to do this, so a step can find its work done.
   for (const auto& [path, request] : std::initializer_list<std::pair<const char*, json::object>>{
-           {"/auth/user/add", {{"name", "root"}, {"password", members_.secrets().etcd_password}}},
+           {"/auth/user/add", {{"name", "root"}, {"password", members_.get_secrets().etcd_password}}},
            {"/auth/role/add", {{"name", "root"}}},
            {"/auth/user/grant", {{"user", "root"}, {"role", "root"}}},
            {"/auth/enable", {}}}) {
@@ -79,7 +79,7 @@ Status EtcdClient::enable_authentication() {
     if (!response && response.error().message.find("already exists") == std::string::npos) FTA_TRY(response);
   }
   // etcd does not refuse a token of an earlier cluster, but waits for the log index that the token contains.
-  FTA_TRY(authenticate());
+  FTA_TRY(fetch_token());
   return {};
 }
 
@@ -90,8 +90,8 @@ Result<EtcdEntry> EtcdClient::get(const std::string& key, int64_t revision) {
   return EtcdEntry{convert_base64(EVP_DecodeBlock, response.kvs[0].value), std::stoll(response.kvs[0].mod_revision)};
 }
 
-Result<bool> EtcdClient::change_if(const std::map<std::string, int64_t>& expected_revisions, const std::string& key,
-                                   const std::optional<std::string>& value) {
+Result<bool> EtcdClient::compare_and_set(const std::map<std::string, int64_t>& expected_revisions,
+                                         const std::string& key, const std::optional<std::string>& value) {
   json::array comparisons;
   for (const auto& [compared_key, revision] : expected_revisions) {
     comparisons.push_back({{"key", encode_key(compared_key)}, {"target", "MOD"}, {"mod_revision", revision}});

@@ -28,12 +28,12 @@ class EtcdClient {
 
   // Sets `key` to `value`, or deletes it, if each key in `expected_revisions` has that revision. Returns whether it
   // did.
-  Result<bool> change_if(const std::map<std::string, int64_t>& expected_revisions, const std::string& key,
-                         const std::optional<std::string>& value);
+  Result<bool> compare_and_set(const std::map<std::string, int64_t>& expected_revisions, const std::string& key,
+                               const std::optional<std::string>& value);
 
  private:
   Result<json::value> send(const std::string& path, const json::value& request, const std::string& token = {}) const;
-  Result<std::string> authenticate();
+  Result<std::string> fetch_token();
 
   const Members& members_;
   const std::string url_;

@@ -53,8 +53,8 @@ Status EtcdMember::start(const std::stop_token& stop) {
     std::map<std::string, std::string> waiting_nonces;
     for (auto& [name, member_state] : members_.get_states()) {
       EtcdState& state = member_state.etcd;
-      if (state.founders.contains(node_.name) && state.founders[node_.name] == nonce) {
-        return found_cluster(state.token, state.founders);
+      if (state.initial_members.contains(node_.name) && state.initial_members[node_.name] == nonce) {
+        return bootstrap_cluster(state.token, state.initial_members);
       }
       if (state.has_quorum) return join_as_learner(*members_.find_node(name), state.token);
       if (state.token.empty() && !state.nonce.empty()) waiting_nonces[name] = state.nonce;
@@ -62,22 +62,23 @@ Status EtcdMember::start(const std::stop_token& stop) {
     if (!members_.is_majority(waiting_nonces.size())) {
       majority_since_s = get_monotonic_s();
     } else if (waiting_nonces.begin()->first == node_.name &&
-               (waiting_nonces.size() == members_.nodes().size() ||
+               (waiting_nonces.size() == members_.get_nodes().size() ||
                 get_monotonic_s() > majority_since_s + kFoundingDelayS)) {
-      return found_cluster(nonce, waiting_nonces);
+      return bootstrap_cluster(nonce, waiting_nonces);
     }
   } while (sleep_for(kPollIntervalS, stop));
   return make_error(ErrorCode::cancelled, "stopping");
 }
 
-Status EtcdMember::found_cluster(const std::string& token, const std::map<std::string, std::string>& founders) {
+Status EtcdMember::bootstrap_cluster(const std::string& token,
+                                     const std::map<std::string, std::string>& initial_members) {
   std::vector<std::string> names;
-  names.reserve(founders.size());
-  for (const auto& founder : founders) names.push_back(founder.first);
+  names.reserve(initial_members.size());
+  for (const auto& founder : initial_members) names.push_back(founder.first);
   spdlog::info("founding an etcd cluster with {}", fmt::join(names, ", "));
   FTA_TRY(start_process(token, names, true));
   const std::lock_guard lock(mutex_);
-  state_.founders = founders;
+  state_.initial_members = initial_members;
   return {};
 }
 
@@ -93,7 +94,7 @@ Status EtcdMember::join_as_learner(const NodeConfig& peer, const std::string& to
                      .and_then(from_json<MemberList>));
   learner_id_ = list.member.ID;
   std::vector<std::string> names;
-  for (const NodeConfig& node : members_.nodes()) {
+  for (const NodeConfig& node : members_.get_nodes()) {
     for (const MemberList::Member& member : list.members) {
       if (member.peerURLs == std::vector{members_.get_url(node, kEtcdPeerPort)}) names.push_back(node.name);
     }
@@ -110,7 +111,7 @@ Status EtcdMember::start_process(const std::string& token, const std::vector<std
   }
   FTA_TRY(directory_.remove("etcd"));
   std::vector<std::string> arguments = {
-      FTA_TRY(find_program(members_.settings().etcd_program)),
+      FTA_TRY(find_program(members_.get_settings().etcd_program)),
       "--name=" + node_.name,
       "--data-dir=" + directory_.get_path("etcd"),
       "--listen-client-urls=" + members_.get_listen_url(node_, kEtcdClientPort),
@@ -132,11 +133,11 @@ Status EtcdMember::start_process(const std::string& token, const std::vector<std
       "--log-level=error"};
   if (members_.has_tls()) {
     for (const std::string prefix : {"--", "--peer-"}) {
-      arguments.push_back(prefix + "cert-file=" + members_.settings().tls_certificate_file);
-      arguments.push_back(prefix + "key-file=" + members_.settings().tls_key_file);
+      arguments.push_back(prefix + "cert-file=" + members_.get_settings().tls_certificate_file);
+      arguments.push_back(prefix + "key-file=" + members_.get_settings().tls_key_file);
     }
     arguments.insert(arguments.end(),
-                     {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + members_.settings().tls_ca_file});
+                     {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + members_.get_settings().tls_ca_file});
   }
   pid_ = FTA_TRY(start_child(arguments));
   const std::lock_guard lock(mutex_);
@@ -146,14 +147,15 @@ Status EtcdMember::start_process(const std::string& token, const std::vector<std
 
 Status EtcdMember::try_to_become_ready() {
   // Only etcd's leader accepts an authenticated promotion, and only once the learner has its log.
-  for (const NodeConfig& peer : members_.nodes()) {
+  for (const NodeConfig& peer : members_.get_nodes()) {
     if (learner_id_.empty() || peer.name == node_.name) continue;
     const auto response = EtcdClient(members_, peer).call("/cluster/member/promote", {{"ID", learner_id_}});
     if (response) learner_id_.clear();
   }
   FTA_TRY(client_.enable_authentication());  // A learner refuses this.
   // Patroni selects its API version from this once.
-  const auto version = FTA_TRY(members_.client().send({.url = members_.get_url(node_, kEtcdClientPort) + "/version"}));
+  const auto version =
+      FTA_TRY(members_.get_client().send({.url = members_.get_url(node_, kEtcdClientPort) + "/version"}));
   if (version.body.find(R"("etcdcluster":"3.0)") != std::string::npos ||
       version.body.find("not_decided") != std::string::npos) {
     return make_error(ErrorCode::unavailable, "etcd has not determined its cluster version");
@@ -166,12 +168,12 @@ Status EtcdMember::wait_until_ready(const std::stop_token& stop) {
   while (true) {
     if (!is_child_running(pid_)) return make_error(ErrorCode::internal, "etcd has exited");
     Status status = try_to_become_ready();
-    if (status) return check(true);
+    if (status) return check_health(true);
     if (get_monotonic_s() > deadline_s || !sleep_for(kPollIntervalS, stop)) return status;
   }
 }
 
-Status EtcdMember::check(bool has_quorum) {
+Status EtcdMember::check_health(bool has_quorum) {
   Status status = check_process_and_quorum(has_quorum);
   is_usable_ = status.has_value();
   return status;

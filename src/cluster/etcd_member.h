@@ -16,7 +16,7 @@ class EtcdMember {
   // Returns when this member votes and its cluster requires the password.
   Status wait_until_ready(const std::stop_token& stop);
   // To be called periodically. Fails if the process has exited, or if its cluster must be replaced.
-  Status check(bool has_quorum);
+  Status check_health(bool has_quorum);
   // Returns 0 unless the process has become ready and has passed every check since.
   pid_t get_usable_pid() const { return is_usable_ ? pid_ : 0; }
   // Announces that the process is dead.
@@ -24,10 +24,10 @@ class EtcdMember {
 
   // Thread-safe.
   EtcdState get_state() const;
-  EtcdClient& client() { return client_; }
+  EtcdClient& get_client() { return client_; }
 
  private:
-  Status found_cluster(const std::string& token, const std::map<std::string, std::string>& founders);
+  Status bootstrap_cluster(const std::string& token, const std::map<std::string, std::string>& initial_members);
   Status join_as_learner(const NodeConfig& peer, const std::string& token);
   Status start_process(const std::string& token, const std::vector<std::string>& member_names, bool is_new_cluster);
   Status try_to_become_ready();

@@ -41,7 +41,7 @@ Result<std::unique_ptr<catalog::Connection>> connect_to_primary(const ClusterCon
 Result<std::string> run_query(catalog::Connection& connection, const std::string& sql,
                               const std::vector<const char*>& parameters = {}) {
   const double deadline_s = get_monotonic_s() + kQueryTimeoutS;
-  return connection.execute(sql, parameters, [=] { return get_monotonic_s() > deadline_s; });
+  return connection.execute_sql(sql, parameters, [=] { return get_monotonic_s() > deadline_s; });
 }
 
 // Makes one machine's storage agree with an older catalog.
@@ -50,9 +50,9 @@ class Acceptance {
   Acceptance(Host& host, catalog::Connection& connection, bool is_dry_run)
       : host_(host), connection_(connection), is_dry_run_(is_dry_run) {}
 
-  Status run() {
+  Status set_aside_unrecorded_data() {
     int64_t seen_incarnation = 0;
-    for (const NodeStatus& node : host_.status().nodes) {
+    for (const NodeStatus& node : host_.get_status().nodes) {
       if (node.role == Role::buffer) FTA_TRY(set_aside_replicas(node));
       if (!fs::exists(get_state_path(node))) continue;
       const json::value state = FTA_TRY(parse_json(FTA_TRY(read_file(get_state_path(node)))));
@@ -60,7 +60,7 @@ class Acceptance {
         seen_incarnation = std::max(seen_incarnation, incarnation->as_int64());
       }
     }
-    for (const std::string& library : host_.status().library_directories) FTA_TRY(set_aside_tapes(library));
+    for (const std::string& library : host_.get_status().library_directories) FTA_TRY(set_aside_tapes(library));
     if (is_dry_run_) return {};
     FTA_TRY(run_query(connection_, fmt::format("SELECT setval('incarnations_incarnation_seq', "
                                                "greatest(nextval('incarnations_incarnation_seq'), {0}) + {1}),"
@@ -68,7 +68,7 @@ class Acceptance {
                                                "UPDATE cluster SET cluster_id = cluster_id",
                                                seen_incarnation, kIdMargin)));
     // Until here, the nodes would halt again.
-    for (const NodeStatus& node : host_.status().nodes) FTA_TRY(remove_file(get_state_path(node)));
+    for (const NodeStatus& node : host_.get_status().nodes) FTA_TRY(remove_file(get_state_path(node)));
     return {};
   }
 
@@ -91,7 +91,7 @@ class Acceptance {
 
   Status set_aside_replicas(const NodeStatus& node) {
     if (!fs::exists(fs::path(node.data_directory) / "replicas")) return {};
-    const buffer::ReplicaStore store(node.data_directory, host_.config().cluster_id);
+    const buffer::ReplicaStore store(node.data_directory, host_.get_config().cluster_id);
     for (int shard_index = 0; shard_index < buffer::ReplicaStore::kShardCount; ++shard_index) {
       std::vector<catalog::ReplicaKey> keys;
       for (const buffer::StoredReplica& replica : FTA_TRY(store.list_shard(shard_index))) keys.push_back(replica.key);
@@ -144,13 +144,14 @@ class Acceptance {
 Status clear_halt(const fs::path& directory, const ClearHaltOptions& options) {
   const File lock = FTA_TRY(Host::lock(directory));
   Host host = FTA_TRY(Host::open(directory));
-  for (const NodeStatus& node : host.status().nodes) {
+  for (const NodeStatus& node : host.get_status().nodes) {
     if (node.role == Role::catalog || node.pid == 0) continue;
     return make_error(ErrorCode::invalid_argument, "{} is running; only catalog members may be", node.name);
   }
-  const auto connection = FTA_TRY(connect_to_primary(host.config()));
+  const auto connection = FTA_TRY(connect_to_primary(host.get_config()));
   fmt::print("Halt reason: {}\n", FTA_TRY(run_query(*connection, "SELECT coalesce(halt_reason, 'none') FROM cluster")));
-  if (options.accepts_older_catalog) FTA_TRY(Acceptance(host, *connection, options.is_dry_run).run());
+  if (options.accepts_older_catalog)
+    FTA_TRY(Acceptance(host, *connection, options.is_dry_run).set_aside_unrecorded_data());
   if (!options.is_dry_run) FTA_TRY(run_query(*connection, "UPDATE cluster SET halt_reason = NULL"));
   return {};
 }

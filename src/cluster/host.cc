@@ -75,7 +75,7 @@ Result<Host> Host::create(const std::filesystem::path& directory, const ClusterC
 
 Result<File> Host::lock(const std::filesystem::path& directory) {
   File file = FTA_TRY(File::open(directory, O_RDONLY | O_DIRECTORY));
-  if (::flock(file.descriptor(), LOCK_EX) != 0) return make_system_error("flock", directory.string());
+  if (::flock(file.get_descriptor(), LOCK_EX) != 0) return make_system_error("flock", directory.string());
   return file;
 }
 
@@ -105,7 +105,7 @@ bool Host::has_running_node() const {
   return std::any_of(status_.nodes.begin(), status_.nodes.end(), [](const auto& node) { return node.pid != 0; });
 }
 
-Status Host::kill_leftover_processes() const {
+Status Host::kill_orphan_processes() const {
   std::vector<ProcessTag> tags;
   for (const NodeStatus& node : status_.nodes) {
     if (node.pid == 0) tags.push_back(get_tag(node));

@@ -20,8 +20,8 @@ class Host {
   // Waits until no other command changes the cluster in `directory`. The lock lasts until the file closes.
   static Result<File> lock(const std::filesystem::path& directory);
 
-  const ClusterConfig& config() const { return config_; }
-  ClusterStatus& status() { return status_; }
+  const ClusterConfig& get_config() const { return config_; }
+  ClusterStatus& get_status() { return status_; }
   Result<NodeStatus*> find_node(const std::string& name);
   ProcessTag get_tag(const NodeStatus& node) const;
 
@@ -29,7 +29,7 @@ class Host {
   void scan_processes();
   bool has_running_node() const;
   // Kills the processes of the nodes whose main process has died.
-  Status kill_leftover_processes() const;
+  Status kill_orphan_processes() const;
   Status save_status() const;
 
   // No process of the node may be left.

@@ -29,7 +29,7 @@ Status drop_privileges(const std::filesystem::path& path, const std::string& use
 
 }  // namespace
 
-Result<MemberDirectory> MemberDirectory::enter(const std::filesystem::path& path, Settings& settings) {
+Result<MemberDirectory> MemberDirectory::enter_directory(const std::filesystem::path& path, Settings& settings) {
   std::vector<std::tuple<std::string*, const char*, std::string>> tls_files;
   for (const auto& [setting, name] : {std::pair(&settings.tls_certificate_file, "certificate.pem"),
                                       {&settings.tls_key_file, "key.pem"},
@@ -42,7 +42,7 @@ Result<MemberDirectory> MemberDirectory::enter(const std::filesystem::path& path
   if (!FTA_TRY(member.directory_.try_lock())) {
     return make_error(ErrorCode::already_exists, "another process uses {}", path.string());
   }
-  if (::fchmod(member.directory_.descriptor(), 0700) != 0) return make_system_error("chmod", path.string());
+  if (::fchmod(member.directory_.get_descriptor(), 0700) != 0) return make_system_error("chmod", path.string());
   if (::geteuid() == 0) FTA_TRY(drop_privileges(path, settings.catalog_user));
 
   // The open descriptor bypasses ancestors that only root can traverse, and characters that need quoting.
@@ -50,7 +50,8 @@ Result<MemberDirectory> MemberDirectory::enter(const std::filesystem::path& path
                          std::all_of(path.native().begin(), path.native().end(), [](unsigned char character) {
                            return std::isalnum(character) != 0 || std::strchr("/-_.", character) != nullptr;
                          });
-  member.path_ = is_usable ? path.string() : fmt::format("/proc/{}/fd/{}", ::getpid(), member.directory_.descriptor());
+  member.path_ =
+      is_usable ? path.string() : fmt::format("/proc/{}/fd/{}", ::getpid(), member.directory_.get_descriptor());
   for (const auto& [setting, name, content] : tls_files) {
     FTA_TRY(member.write(name, content));
     *setting = member.get_path(name);

@@ -10,7 +10,7 @@ class MemberDirectory {
  public:
   // Creates and locks `path`. If the process is root, it gives the directory to settings.catalog_user and becomes that
   // user. Copies the TLS files into it, and points `settings` to the copies. Call before other threads start.
-  static Result<MemberDirectory> enter(const std::filesystem::path& path, Settings& settings);
+  static Result<MemberDirectory> enter_directory(const std::filesystem::path& path, Settings& settings);
 
   // The result is valid for this process and its children, for as long as this process lives.
   std::string get_path(std::string_view name) const { return path_ / name; }

@@ -10,11 +10,11 @@
 namespace fta::cluster {
 
 struct EtcdState {
-  std::string nonce;                            // Identifies one attempt to enter an etcd cluster.
-  std::string token;                            // Identifies its etcd cluster; empty while it has none.
-  std::map<std::string, std::string> founders;  // The nonces of that cluster's first members, by name.
+  std::string nonce;                                   // Identifies one attempt to enter an etcd cluster.
+  std::string token;                                   // Identifies its etcd cluster; empty while it has none.
+  std::map<std::string, std::string> initial_members;  // The nonces of that cluster's first members, by name.
   bool has_quorum = false;
-  FTA_FIELDS(EtcdState, nonce, token, founders, has_quorum)
+  FTA_FIELDS(EtcdState, nonce, token, initial_members, has_quorum)
 };
 
 // A supervisor's answer to /state, which comes from its memory.
@@ -33,11 +33,11 @@ class Members {
  public:
   Members(const ClusterConfig& config, Secrets secrets);
 
-  const Settings& settings() const { return settings_; }
-  const Secrets& secrets() const { return secrets_; }
-  const std::vector<NodeConfig>& nodes() const { return nodes_; }
-  const std::vector<NodeConfig>& backup_nodes() const { return backup_nodes_; }
-  const http::Client& client() const { return client_; }
+  const Settings& get_settings() const { return settings_; }
+  const Secrets& get_secrets() const { return secrets_; }
+  const std::vector<NodeConfig>& get_nodes() const { return nodes_; }
+  const std::vector<NodeConfig>& get_backup_nodes() const { return backup_nodes_; }
+  const http::Client& get_client() const { return client_; }
   bool has_tls() const { return !settings_.tls_certificate_file.empty(); }
   bool is_majority(size_t count) const { return count > nodes_.size() / 2; }
 

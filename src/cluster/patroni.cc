@@ -48,24 +48,25 @@ std::string make_curl_configuration(const Members& members, const NodeConfig& no
   std::string text = fmt::format(
       "url = \"{}/promote\"\nheader = \"Authorization: Bearer {}\"\ndata = \"\"\nnoproxy = \"*\"\n"
       "max-time = 20\nfail\nsilent\ngloboff\noutput = /dev/null\n",
-      members.get_url(node, kSupervisorPort), members.secrets().supervisor_token);
-  if (members.has_tls()) text += fmt::format("cacert = \"{}\"\n", members.settings().tls_ca_file);
+      members.get_url(node, kSupervisorPort), members.get_secrets().supervisor_token);
+  if (members.has_tls()) text += fmt::format("cacert = \"{}\"\n", members.get_settings().tls_ca_file);
   return text;
 }
 
 // There is no `bootstrap` section, so Patroni never creates a database.
 json::object make_local_configuration(const Members& members, const NodeConfig& node, const MemberDirectory& directory,
                                       const std::string& curl_path) {
-  const Settings& settings = members.settings();
-  json::object user = {{"username", "postgres"}, {"password", members.secrets().superuser_password}};
-  json::object api = {{"listen", format_address(node.listen_address, node.port + kPatroniPort)},
-                      {"connect_address", format_address(node.host, node.port + kPatroniPort)},
-                      {"authentication", {{"username", "patroni"}, {"password", members.secrets().patroni_password}}}};
+  const Settings& settings = members.get_settings();
+  json::object user = {{"username", "postgres"}, {"password", members.get_secrets().superuser_password}};
+  json::object api = {
+      {"listen", format_address(node.listen_address, node.port + kPatroniPort)},
+      {"connect_address", format_address(node.host, node.port + kPatroniPort)},
+      {"authentication", {{"username", "patroni"}, {"password", members.get_secrets().patroni_password}}}};
   // Only the member's own etcd, so that a silent peer cannot stall Patroni.
   json::object etcd = {{"hosts", format_address(node.host, node.port + kEtcdClientPort)},
                        {"use_proxies", true},
                        {"username", "root"},
-                       {"password", members.secrets().etcd_password}};
+                       {"password", members.get_secrets().etcd_password}};
   if (members.has_tls()) {
     // Patroni reaches its own server as "localhost", which the certificate need not name.
     // For channel_binding, see catalog::make_connection_parameters.
@@ -98,10 +99,10 @@ json::object make_local_configuration(const Members& members, const NodeConfig& 
 }  // namespace
 
 std::string make_dynamic_configuration(const Members& members) {
-  const int ttl_s = members.settings().catalog_leader_ttl_s;
-  const bool has_standby = members.nodes().size() > 1;
+  const int ttl_s = members.get_settings().catalog_leader_ttl_s;
+  const bool has_standby = members.get_nodes().size() > 1;
   json::array backup_slots;
-  for (const NodeConfig& node : members.backup_nodes())
+  for (const NodeConfig& node : members.get_backup_nodes())
     backup_slots.push_back({{"name", get_backup_slot_name(node)}, {"type", "physical"}});
   return json::serialize(json::object{
       {"ttl", ttl_s},
@@ -118,12 +119,12 @@ std::string make_dynamic_configuration(const Members& members) {
 }
 
 Result<pid_t> start_patroni(const Members& members, const NodeConfig& node, const MemberDirectory& directory) {
-  FTA_TRY(create_program_directory(members.settings(), directory));
+  FTA_TRY(create_program_directory(members.get_settings(), directory));
   FTA_TRY(directory.write("promote.curl", make_curl_configuration(members, node)));
   const json::object configuration = make_local_configuration(members, node, directory, FTA_TRY(find_program("curl")));
   FTA_TRY(directory.write("patroni.yml", json::serialize(configuration)));
   FTA_TRY(directory.write("bin/patroni", kLauncherSource));
-  return start_child({FTA_TRY(find_program(members.settings().python_program)), directory.get_path("bin/patroni"),
+  return start_child({FTA_TRY(find_program(members.get_settings().python_program)), directory.get_path("bin/patroni"),
                       directory.get_path("patroni.yml")});
 }
 

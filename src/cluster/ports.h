@@ -18,8 +18,8 @@ class PortReservation {
   static std::unique_ptr<PortReservation> try_reserve(int first_port, int count);
   ~PortReservation();
 
-  int first_port() const { return first_port_; }
-  const std::vector<int>& descriptors() const { return descriptors_; }
+  int get_first_port() const { return first_port_; }
+  const std::vector<int>& get_descriptors() const { return descriptors_; }
 
  private:
   int first_port_ = 0;

@@ -45,10 +45,10 @@ catalog::AbandonCheck make_timeout_check() {
 }  // namespace
 
 Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node) {
-  auto parameters = catalog::make_connection_parameters(members.settings(), node);
+  auto parameters = catalog::make_connection_parameters(members.get_settings(), node);
   parameters.insert({{"user", "postgres"},
                      {"dbname", "postgres"},
-                     {"password", members.secrets().superuser_password},
+                     {"password", members.get_secrets().superuser_password},
                      {"replication", "database"}});
   return catalog::Connection::open(parameters, make_timeout_check());
 }
@@ -56,9 +56,9 @@ Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members&
 Result<WalState> query_wal_state(const Members& members, const NodeConfig& node) {
   const auto connection = FTA_TRY(connect_as_superuser(members, node));
   const catalog::AbandonCheck is_overdue = make_timeout_check();
-  WalQueryRow row = FTA_TRY(connection->execute(kWalQuery, {}, is_overdue).and_then(parse_json<WalQueryRow>));
-  row.timeline = std::stoll(FTA_TRY(connection->execute("IDENTIFY_SYSTEM", {}, is_overdue, 1)));
-  for (const NodeConfig& member : members.nodes()) {
+  WalQueryRow row = FTA_TRY(connection->execute_sql(kWalQuery, {}, is_overdue).and_then(parse_json<WalQueryRow>));
+  row.timeline = std::stoll(FTA_TRY(connection->execute_sql("IDENTIFY_SYSTEM", {}, is_overdue, 1)));
+  for (const NodeConfig& member : members.get_nodes()) {
     if (boost::contains(row.upstream_parameters, fmt::format("host={} port={} ", member.host, member.port))) {
       row.upstreams.push_back(member.name);
     }
@@ -67,7 +67,7 @@ Result<WalState> query_wal_state(const Members& members, const NodeConfig& node)
 }
 
 std::map<std::string, std::string> make_server_parameters(const Members& members) {
-  const Settings& settings = members.settings();
+  const Settings& settings = members.get_settings();
   // Each process also has control connections, and leaves backends behind when it abandons a call.
   const int64_t connection_count =
       int64_t{settings.buffer_nodes + settings.tape_servers + settings.schedulers} * (settings.catalog_connections + 4);
@@ -113,7 +113,7 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
 }
 
 std::string Postgresql::get_program(std::string_view name) const {
-  return std::filesystem::path(members_.settings().postgresql_bin_directory) / name;
+  return std::filesystem::path(members_.get_settings().postgresql_bin_directory) / name;
 }
 
 bool Postgresql::is_empty() const {
@@ -121,7 +121,7 @@ bool Postgresql::is_empty() const {
          (directory_.contains(kChangeMarker) || !directory_.contains(in_data_directory("base")));
 }
 
-Status Postgresql::initialize() const {
+Status Postgresql::initialize_data_directory() const {
   spdlog::info("all members are empty: creating the database");
   const std::string staging_name = "postgresql.new";
   const std::string staging_path = directory_.get_path(staging_name);
@@ -129,7 +129,7 @@ Status Postgresql::initialize() const {
   FTA_TRY(directory_.remove(staging_name));
   FTA_TRY(run_child({get_program("initdb"), "--no-sync", "--data-checksums", "--encoding=UTF8", "--locale=C",
                      "--username=postgres", "--auth=reject", staging_path}));
-  const Secrets& secrets = members_.secrets();
+  const Secrets& secrets = members_.get_secrets();
   FTA_TRY(run_child({get_program("postgres"), "--single", "-F", "-D", staging_path, "-c", "exit_on_error=on", "-c",
                      "log_min_error_statement=panic", "postgres"},
                     fmt::format("ALTER ROLE postgres PASSWORD '{}'\nCREATE ROLE fta LOGIN PASSWORD '{}'\n"
@@ -142,29 +142,31 @@ Status Postgresql::initialize() const {
 
 Status Postgresql::create_replication_slots() const {
   const auto connection = FTA_TRY(connect_as_superuser(members_, node_));
-  for (const NodeConfig& member : members_.nodes()) {
+  for (const NodeConfig& member : members_.get_nodes()) {
     if (member.name == node_.name) continue;
     // Patroni's slot name. A node name contains no character that needs quoting.
     const std::string slot_name = fmt::format("translate('{}', '-.', '__')", member.name);
-    FTA_TRY(connection->execute(fmt::format("SELECT pg_create_physical_replication_slot({0}, true) "
-                                            "WHERE {0} NOT IN (SELECT slot_name FROM pg_replication_slots)",
-                                            slot_name),
-                                {}, make_timeout_check()));
+    FTA_TRY(connection->execute_sql(fmt::format("SELECT pg_create_physical_replication_slot({0}, true) "
+                                                "WHERE {0} NOT IN (SELECT slot_name FROM pg_replication_slots)",
+                                                slot_name),
+                                    {}, make_timeout_check()));
   }
   return {};
 }
 
 Status Postgresql::receive_wal(const NodeConfig& peer, int64_t target_lsn) const {
-  FTA_TRY(directory_.write("peer.pgpass", fmt::format("*:*:*:postgres:{}\n", members_.secrets().superuser_password)));
+  FTA_TRY(
+      directory_.write("peer.pgpass", fmt::format("*:*:*:postgres:{}\n", members_.get_secrets().superuser_password)));
   std::string parameters = "user=postgres passfile=" + directory_.get_path("peer.pgpass");
-  for (const auto& [name, value] : catalog::make_connection_parameters(members_.settings(), peer)) {
+  for (const auto& [name, value] : catalog::make_connection_parameters(members_.get_settings(), peer)) {
     if (!value.empty()) parameters += fmt::format(" {}={}", name, value);
   }
   // Patroni and start() both rewrite this file before the server next follows anyone.
   const std::string name = in_data_directory("postgresql.conf");
   FTA_TRY(directory_.write(name, fmt::format("{}\nprimary_slot_name = ''\nprimary_conninfo = '{}'\n",
                                              FTA_TRY(read_file(directory_.get_path(name))), parameters)));
-  FTA_TRY(FTA_TRY(connect_as_superuser(members_, node_))->execute("SELECT pg_reload_conf()", {}, make_timeout_check()));
+  FTA_TRY(
+      FTA_TRY(connect_as_superuser(members_, node_))->execute_sql("SELECT pg_reload_conf()", {}, make_timeout_check()));
   const catalog::AbandonCheck is_overdue = make_timeout_check();
   while (FTA_TRY(query_wal_state(members_, node_)).received_lsn < target_lsn) {
     if (is_overdue()) return make_error(ErrorCode::timeout, "the WAL has not arrived in {} s", kQueryTimeoutS);
@@ -202,7 +204,7 @@ Status Postgresql::write_standby_configuration() const {
   parameters.insert({{"listen_addresses", node_.listen_address},
                      {"port", std::to_string(node_.port)},
                      {"cluster_name", "fta"},
-                     {"synchronous_standby_names", members_.nodes().size() > 1 ? "*" : ""}});
+                     {"synchronous_standby_names", members_.get_nodes().size() > 1 ? "*" : ""}});
   std::string text;
   for (const auto& [name, value] : parameters) {
     text += fmt::format("{} = '{}'\n", name,

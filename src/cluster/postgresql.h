@@ -36,7 +36,7 @@ class Postgresql {
   Status receive_wal(const NodeConfig& peer, int64_t target_lsn) const;
 
   // Creates the database. The data directory appears atomically.
-  Status initialize() const;
+  Status initialize_data_directory() const;
   Status discard_data() const;
 
   // Starts the server as a standby of nobody, unless it has no usable data. A crashed primary thus recovers without

@@ -160,11 +160,11 @@ Result<pid_t> start_daemon(const DaemonOptions& options) {
   if (intermediate_pid == 0) {
     if (!set_own_tag(options.tag) || ::setsid() < 0 || ::chdir("/") != 0) ::_exit(1);
     const pid_t pid = ::_Fork();
-    if (pid != 0) ::_exit(pid > 0 && ::write(pid_file.descriptor(), &pid, sizeof(pid)) > 0 ? 0 : 1);
+    if (pid != 0) ::_exit(pid > 0 && ::write(pid_file.get_descriptor(), &pid, sizeof(pid)) > 0 ? 0 : 1);
     ::setsid();
-    ::dup2(input.descriptor(), STDIN_FILENO);
-    ::dup2(log.descriptor(), STDOUT_FILENO);
-    ::dup2(log.descriptor(), STDERR_FILENO);
+    ::dup2(input.get_descriptor(), STDIN_FILENO);
+    ::dup2(log.get_descriptor(), STDOUT_FILENO);
+    ::dup2(log.get_descriptor(), STDERR_FILENO);
     execute_program(arguments.data(), options.inherited_descriptors);
   }
   while (::waitpid(intermediate_pid, nullptr, 0) < 0 && errno == EINTR) continue;
@@ -189,7 +189,7 @@ Result<std::string> run_child(const std::vector<std::string>& arguments, std::st
   const File input_file = FTA_TRY(create_memory_file());
   const File output_file = FTA_TRY(create_memory_file());
   FTA_TRY(input_file.write_at(0, input));
-  const pid_t pid = FTA_TRY(start_child(arguments, input_file.descriptor(), output_file.descriptor()));
+  const pid_t pid = FTA_TRY(start_child(arguments, input_file.get_descriptor(), output_file.get_descriptor()));
   int status = -1;
   while (::waitpid(pid, &status, 0) < 0 && errno == EINTR) continue;
   if (status != 0) return make_error(ErrorCode::internal, "{} failed with wait status {}", arguments[0], status);

@@ -77,16 +77,16 @@ Status check_catalog_programs(const HostPlan& plan) {
 // Gives a local cluster its previous ports if they are free. Returns nullptr if running nodes hold the reservation.
 Result<std::unique_ptr<PortReservation>> assign_ports(HostPlan& plan) {
   auto previous = Host::open(plan.directory);
-  int first_port = previous ? previous->config().nodes.front().port : 0;
+  int first_port = previous ? previous->get_config().nodes.front().port : 0;
   std::unique_ptr<PortReservation> ports;
   if (previous && previous->has_running_node()) {
-    if (list_settings(previous->config().settings) != list_settings(plan.config.settings)) {
+    if (list_settings(previous->get_config().settings) != list_settings(plan.config.settings)) {
       return make_error(ErrorCode::invalid_argument, "the cluster runs with other settings; stop it first");
     }
   } else {
-    if (previous) FTA_TRY(previous->kill_leftover_processes());
+    if (previous) FTA_TRY(previous->kill_orphan_processes());
     ports = FTA_TRY(PortReservation::reserve(count_ports(plan.config), first_port));
-    first_port = ports->first_port();
+    first_port = ports->get_first_port();
   }
   for (NodeConfig& node : plan.config.nodes) node.port += first_port;
   return ports;
@@ -107,34 +107,34 @@ class Startup {
  public:
   Startup(Host& host, Secrets secrets, std::vector<int> port_descriptors)
       : host_(host),
-        members_(host.config(), std::move(secrets)),
-        client_(node::make_client_options(host.config())),
+        members_(host.get_config(), std::move(secrets)),
+        client_(node::make_client_options(host.get_config())),
         port_descriptors_(std::move(port_descriptors)) {}
 
-  Status run(const UpOptions& options) {
-    FTA_TRY(host_.kill_leftover_processes());
+  Status start_cluster_nodes(const UpOptions& options) {
+    FTA_TRY(host_.kill_orphan_processes());
     FTA_TRY(start_nodes(true));
     const bool waits = options.inventory_file.empty() || options.waits_for_other_hosts;
-    if (waits) FTA_TRY(wait_for(host_.config().settings.start_timeout_s, [&] { return check_catalog(false); }));
+    if (waits) FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_catalog(false); }));
     if (!options.is_catalog_only) FTA_TRY(start_nodes(false));
     if (!waits) {
       sleep_for(kEarlyFailureWindowS);
       return check_processes();
     }
-    for (const NodeConfig& node : host_.config().nodes) {
+    for (const NodeConfig& node : host_.get_config().nodes) {
       if (node.role == Role::catalog || node.role == Role::backup || options.is_catalog_only) continue;
-      FTA_TRY(wait_for(host_.config().settings.start_timeout_s, [&] { return check_health(node); }));
+      FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_health(node); }));
     }
     // Until the standbys have caught up, the catalog cannot fail over. A long clone must not fail the start, though.
     const Status redundancy = wait_for(kCatchUpTimeoutS, [&] { return check_catalog(true); });
     return redundancy || redundancy.error().code == ErrorCode::timeout ? Status() : redundancy;
   }
 
-  const std::vector<NodeStatus*>& started_nodes() const { return started_nodes_; }
+  const std::vector<NodeStatus*>& get_started_nodes() const { return started_nodes_; }
 
  private:
   Status start_nodes(bool is_catalog) {
-    for (NodeStatus& node : host_.status().nodes) {
+    for (NodeStatus& node : host_.get_status().nodes) {
       if ((node.role == Role::catalog) != is_catalog) continue;
       if (node.is_paused) FTA_TRY(resume_processes({host_.get_tag(node)}));
       if (node.pid != 0) continue;
@@ -180,13 +180,13 @@ class Startup {
       caught_up_count += state.is_current ? 1 : 0;
       messages += fmt::format("; {}: {}", name, state.message);
     }
-    if (has_primary && (!needs_redundancy || caught_up_count == members_.nodes().size())) return {};
+    if (has_primary && (!needs_redundancy || caught_up_count == members_.get_nodes().size())) return {};
     return make_error(ErrorCode::unavailable, "the catalog has no primary; {} members answer{}", states.size(),
                       messages);
   }
 
   Status check_health(const NodeConfig& node) const {
-    const auto response = client_.send({.url = get_node_url(host_.config(), node) + "/healthz", .io_timeout_s = 2});
+    const auto response = client_.send({.url = get_node_url(host_.get_config(), node) + "/healthz", .io_timeout_s = 2});
     if (response && response->is_success()) return {};
     return make_error(ErrorCode::unavailable, "{}: {}", node.name,
                       response ? response->body : response.error().message);
@@ -214,15 +214,15 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
   const auto ports = is_local ? FTA_TRY(assign_ports(plan)) : nullptr;
 
   Host host = FTA_TRY(Host::create(plan.directory, plan.config, plan.node_names));
-  Startup startup(host, std::move(secrets), ports ? ports->descriptors() : std::vector<int>());
-  if (Status status = startup.run(options); !status) {
-    const Status cleanup = host.stop_nodes(startup.started_nodes());
+  Startup startup(host, std::move(secrets), ports ? ports->get_descriptors() : std::vector<int>());
+  if (Status status = startup.start_cluster_nodes(options); !status) {
+    const Status cleanup = host.stop_nodes(startup.get_started_nodes());
     if (!cleanup) status.error().message += "\nStopping the nodes failed too: " + cleanup.error().message;
     return tl::unexpected(status.error());
   }
-  host.status() = FTA_TRY(get_cluster_status(plan.directory));
+  host.get_status() = FTA_TRY(get_cluster_status(plan.directory));
   FTA_TRY(host.save_status());
-  return host.status();
+  return host.get_status();
 }
 
 }  // namespace fta::cluster

@@ -34,17 +34,17 @@ class Supervisor {
         directory_(directory),
         postgresql_(members, node, directory),
         etcd_(members, node, directory),
-        election_(members, node, postgresql_, etcd_.client()) {}
+        election_(members, node, postgresql_, etcd_.get_client()) {}
 
   Status handle_request(http::Exchange& exchange);
-  Status run(const std::stop_token& stop);
+  Status supervise_member(const std::stop_token& stop);
 
  private:
   Status run_programs(const std::stop_token& stop);
   Result<bool> initialize_if_all_empty();
   Status prepare_etcd_keys();
-  Status monitor(const std::stop_token& stop);
-  Status react(const EtcdEntry& leader, const EtcdEntry& sync_entry);
+  Status monitor_member(const std::stop_token& stop);
+  Status reconcile_with_leader(const EtcdEntry& leader, const EtcdEntry& sync_entry);
   Status follow_primary(const NodeConfig& primary, const Result<WalState>& own);
   Status discard_data_if_replaceable(const Error& cause);
   void update_state(const std::function<void(MemberState&)>& update);
@@ -70,20 +70,20 @@ class Supervisor {
 };
 
 Status Supervisor::handle_request(http::Exchange& exchange) {
-  const std::string expected = "Bearer " + members_.secrets().supervisor_token;
-  const std::string_view actual = exchange.request().headers.get("Authorization");
+  const std::string expected = "Bearer " + members_.get_secrets().supervisor_token;
+  const std::string_view actual = exchange.get_request().headers.get("Authorization");
   if (actual.size() != expected.size() || CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) != 0) {
     return make_error(ErrorCode::unauthenticated, "the supervisor token is missing or wrong");
   }
   const std::string body = FTA_TRY(exchange.read_body(4096));
-  const std::string& path = exchange.request().path;
+  const std::string& path = exchange.get_request().path;
   if (path == "/report") return exchange.respond_json(election_.make_report());
   if (path == "/promote") {
     FTA_TRY(election_.approve_promotion());
   } else if (path == "/reserve") {
     election_.record_reservation(FTA_TRY(parse_json<TimelineReservation>(body)));
   } else if (path == "/force") {
-    election_.force();
+    election_.request_forced_promotion();
   } else if (path != "/state") {
     return make_error(ErrorCode::not_found, "unknown path");
   }
@@ -105,7 +105,7 @@ void Supervisor::set_message(const std::string& message) {
   });
 }
 
-Status Supervisor::run(const std::stop_token& stop) {
+Status Supervisor::supervise_member(const std::stop_token& stop) {
   const ProcessTag tag = get_own_tag();
   do {
     const Error error = run_programs(stop).error();
@@ -132,7 +132,7 @@ Status Supervisor::run_programs(const std::stop_token& stop) {
   Status recovery = postgresql_.start();
   if (postgresql_.is_empty()) election_.set_caught_up(false);
   const bool has_etcd = etcd_.get_usable_pid() != 0;
-  FTA_TRY(has_etcd ? etcd_.check(etcd_.client().get("leader").has_value()) : etcd_.start(stop));
+  FTA_TRY(has_etcd ? etcd_.check_health(etcd_.get_client().get("leader").has_value()) : etcd_.start(stop));
   if (FTA_TRY(initialize_if_all_empty())) recovery = postgresql_.start();
   if (!has_etcd) FTA_TRY(etcd_.wait_until_ready(stop));
   FTA_TRY(prepare_etcd_keys());
@@ -144,33 +144,34 @@ Status Supervisor::run_programs(const std::stop_token& stop) {
   recovery_failure_count_ = 0;
   if (!postgresql_.is_empty()) {
     const std::string system_id = FTA_TRY(postgresql_.read_control_value("Database system identifier"));
-    FTA_TRY(etcd_.client().change_if({{"initialize", 0}}, "initialize", system_id));
+    FTA_TRY(etcd_.get_client().compare_and_set({{"initialize", 0}}, "initialize", system_id));
   }
   patroni_pid_ = FTA_TRY(start_patroni(members_, node_, directory_));
-  return monitor(stop);
+  return monitor_member(stop);
 }
 
 Result<bool> Supervisor::initialize_if_all_empty() {
-  if (node_.name != members_.nodes().front().name || !postgresql_.is_empty()) return false;
+  if (node_.name != members_.get_nodes().front().name || !postgresql_.is_empty()) return false;
   const auto reports = members_.call_all<MemberReport>("/report");
   const size_t empty_count =
       std::count_if(reports.begin(), reports.end(), [](const auto& entry) { return entry.second.is_empty; });
-  if (empty_count < members_.nodes().size()) return false;
-  FTA_TRY(postgresql_.initialize());
+  if (empty_count < members_.get_nodes().size()) return false;
+  FTA_TRY(postgresql_.initialize_data_directory());
   return true;
 }
 
 Status Supervisor::prepare_etcd_keys() {
-  EtcdClient& etcd = etcd_.client();
-  FTA_TRY(etcd.change_if({}, "config", make_dynamic_configuration(members_)));
-  if (members_.nodes().size() > 1) FTA_TRY(etcd.change_if({{"sync", 0}}, "sync", format_json(SyncState{"(none)"})));
+  EtcdClient& etcd = etcd_.get_client();
+  FTA_TRY(etcd.compare_and_set({}, "config", make_dynamic_configuration(members_)));
+  if (members_.get_nodes().size() > 1)
+    FTA_TRY(etcd.compare_and_set({{"sync", 0}}, "sync", format_json(SyncState{"(none)"})));
   // A leader key with this member's name belongs to processes that are dead, so nobody need wait for it to expire.
   const EtcdEntry leader = FTA_TRY(etcd.get("leader"));
-  if (leader.value == node_.name) FTA_TRY(etcd.change_if({{"leader", leader.revision}}, "leader", std::nullopt));
+  if (leader.value == node_.name) FTA_TRY(etcd.compare_and_set({{"leader", leader.revision}}, "leader", std::nullopt));
   return {};
 }
 
-Status Supervisor::monitor(const std::stop_token& stop) {
+Status Supervisor::monitor_member(const std::stop_token& stop) {
   leader_seen_at_s_ = get_monotonic_s();
   stall_s_ = 0;
   has_lost_source_ = false;
@@ -178,11 +179,11 @@ Status Supervisor::monitor(const std::stop_token& stop) {
   do {
     if (!is_child_running(patroni_pid_)) return make_error(ErrorCode::internal, "Patroni has exited");
     const double start_s = get_monotonic_s();
-    const auto leader = etcd_.client().get("leader");
-    const auto sync_entry = leader ? etcd_.client().get("sync") : leader;
-    FTA_TRY(etcd_.check(sync_entry.has_value()));
+    const auto leader = etcd_.get_client().get("leader");
+    const auto sync_entry = leader ? etcd_.get_client().get("sync") : leader;
+    FTA_TRY(etcd_.check_health(sync_entry.has_value()));
     if (sync_entry) {
-      FTA_TRY(react(*leader, *sync_entry));
+      FTA_TRY(reconcile_with_leader(*leader, *sync_entry));
     } else {
       update_state([](MemberState& state) { state.is_primary = state.is_protected = state.is_current = false; });
       set_message("etcd has no quorum");
@@ -194,7 +195,7 @@ Status Supervisor::monitor(const std::stop_token& stop) {
   return make_error(ErrorCode::cancelled, "stopping");
 }
 
-Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
+Status Supervisor::reconcile_with_leader(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
   const auto own = query_wal_state(members_, node_);
   const bool is_incomplete = !own && postgresql_.needs_more_wal();
   election_.set_incomplete(is_incomplete);
@@ -202,7 +203,7 @@ Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
   const bool has_sync_standby = parse_json<SyncState>(sync_entry.value).value_or(SyncState()).sync_standby.has_value();
   update_state([&](MemberState& state) {
     state.is_primary = leader.value == node_.name && own && own->is_primary;
-    state.is_protected = state.is_primary && (has_sync_standby || members_.nodes().size() == 1);
+    state.is_protected = state.is_primary && (has_sync_standby || members_.get_nodes().size() == 1);
     if (!own || leader.revision == 0 || leader.value == node_.name) state.is_current = state.is_primary;
     if (state.is_current) state.failure_count = 0;
   });
@@ -220,7 +221,7 @@ Status Supervisor::react(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
                       "PostgreSQL cannot open with files of a timeline that it has not reached");
   }
   if (FTA_TRY(initialize_if_all_empty())) return make_error(ErrorCode::unavailable, "the database is new");
-  if (members_.nodes().size() == 1) return {};
+  if (members_.get_nodes().size() == 1) return {};
   if (has_sync_standby && get_monotonic_s() < leader_seen_at_s_ + kSynchronousStandbyPriorityS) return {};
   const Status nomination = election_.nominate_self(sync_entry);
   if (!nomination) set_message("not leading: " + nomination.error().message);
@@ -255,7 +256,7 @@ Status Supervisor::follow_primary(const NodeConfig& primary, const Result<WalSta
 
 // Returns `cause`, after discarding the data if a primary that holds the leader key can provide a new copy.
 Status Supervisor::discard_data_if_replaceable(const Error& cause) {
-  const NodeConfig* primary = members_.find_node(FTA_TRY(etcd_.client().get("leader")).value);
+  const NodeConfig* primary = members_.find_node(FTA_TRY(etcd_.get_client().get("leader")).value);
   if (primary != nullptr && primary->name != node_.name && FTA_TRY(query_wal_state(members_, *primary)).is_primary) {
     spdlog::warn("discarding the data, to clone {}: {}", primary->name, cause.message);
     election_.set_caught_up(false);
@@ -286,7 +287,7 @@ Status run_catalog_member(const std::filesystem::path& config_path, const std::s
   });
   if (node == config.nodes.end()) return make_error(ErrorCode::not_found, "no catalog member is named {}", name);
   ::umask(077);
-  const MemberDirectory directory = FTA_TRY(MemberDirectory::enter(node->data_directory, config.settings));
+  const MemberDirectory directory = FTA_TRY(MemberDirectory::enter_directory(node->data_directory, config.settings));
   if (::chdir("/") != 0) return make_system_error("chdir", "/");
   reset_environment(directory);
   node->listen_address = FTA_TRY(resolve_address(node->listen_address));  // etcd binds only numeric addresses.
@@ -314,7 +315,7 @@ Status run_catalog_member(const std::filesystem::path& config_path, const std::s
                                    .tls_key_file = config.settings.tls_key_file,
                                    .allow_plaintext = config.settings.allow_plaintext},
                                   [&](http::Exchange& exchange) { return supervisor.handle_request(exchange); }));
-  return supervisor.run(stop.get_token());
+  return supervisor.supervise_member(stop.get_token());
 }
 
 }  // namespace fta::cluster

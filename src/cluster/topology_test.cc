@@ -42,11 +42,11 @@ TEST(Topology, RejectsCopiesThatShareAFailureDomain) {
 
 TEST(PortReservation, ExcludesOthersUntilReleased) {
   auto reservation = PortReservation::reserve(40, 0).value();
-  const int port = reservation->first_port();
+  const int port = reservation->get_first_port();
   EXPECT_EQ(PortReservation::try_reserve(port + 32, 1), nullptr);
-  EXPECT_NE(PortReservation::reserve(1, port).value()->first_port(), port);
+  EXPECT_NE(PortReservation::reserve(1, port).value()->get_first_port(), port);
   reservation.reset();
-  EXPECT_EQ(PortReservation::reserve(40, port).value()->first_port(), port);
+  EXPECT_EQ(PortReservation::reserve(40, port).value()->get_first_port(), port);
 }
 
 }  // namespace

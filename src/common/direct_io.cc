@@ -56,7 +56,7 @@ BufferPool& get_read_pool() {
 
 // A file system without direct I/O refuses the flag, and its writes stay buffered.
 void set_direct_mode(const File& file, bool is_direct) {
-  ::fcntl(file.descriptor(), F_SETFL, is_direct ? O_DIRECT : 0);
+  ::fcntl(file.get_descriptor(), F_SETFL, is_direct ? O_DIRECT : 0);
 }
 
 }  // namespace

@@ -26,10 +26,10 @@ class DirectWriter {
   // An error can concern the data of an earlier call.
   Status append(std::string_view data);
 
-  // Writes what remains. The caller syncs file().
+  // Writes what remains. The caller syncs get_file().
   Status finish();
 
-  const File& file() const { return file_; }
+  const File& get_file() const { return file_; }
 
  private:
   Status make_space();

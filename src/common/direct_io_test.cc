@@ -38,7 +38,7 @@ TEST_F(DirectIoTest, WriterStoresEverySizeAroundItsBuffers) {
       ASSERT_TRUE(writer.append(std::string_view(content).substr(offset, 100'003)));
     }
     ASSERT_TRUE(writer.finish());
-    EXPECT_TRUE(read_file(writer.file().path()) == content) << size;
+    EXPECT_TRUE(read_file(writer.get_file().get_path()) == content) << size;
   }
 }
 
@@ -58,11 +58,11 @@ TEST_F(DirectIoTest, WriterContinuesWhileStalledWritersHoldThePool) {
   }
   ASSERT_TRUE(writer.append(remainder));
   ASSERT_TRUE(writer.finish());
-  EXPECT_TRUE(read_file(writer.file().path()) == content);
+  EXPECT_TRUE(read_file(writer.get_file().get_path()) == content);
 }
 
 TEST_F(DirectIoTest, FinishReportsTheFailureOfABackgroundWrite) {
-  DirectWriter writer(File::open(create_file("read-only").path(), O_RDONLY).value());
+  DirectWriter writer(File::open(create_file("read-only").get_path(), O_RDONLY).value());
   ASSERT_TRUE(writer.append(generate_bytes(kDirectBufferBytes + 1)));
   EXPECT_FALSE(writer.finish());
 }
@@ -71,10 +71,10 @@ TEST_F(DirectIoTest, ReaderReturnsItsRangeAndIsRefusedWhenThePoolIsEmpty) {
   const std::string content = generate_bytes(3 * kDirectBufferBytes);
   const File file = create_file("file");
   ASSERT_TRUE(file.write_at(0, content));
-  if (!File::open(file.path(), O_RDONLY | O_DIRECT)) GTEST_SKIP() << directory << " does not support O_DIRECT";
+  if (!File::open(file.get_path(), O_RDONLY | O_DIRECT)) GTEST_SKIP() << directory << " does not support O_DIRECT";
   const int64_t length = 2 * kDirectBufferBytes + kPartBytes;
   std::vector<std::unique_ptr<DirectReader>> readers;
-  while (auto reader = DirectReader::open(file.path(), kPartBytes, kPartBytes + length)) {
+  while (auto reader = DirectReader::open(file.get_path(), kPartBytes, kPartBytes + length)) {
     readers.push_back(std::move(reader));
   }
   ASSERT_EQ(readers.size(), kPooledBufferCount / 2);
@@ -84,7 +84,7 @@ TEST_F(DirectIoTest, ReaderReturnsItsRangeAndIsRefusedWhenThePoolIsEmpty) {
   }
   EXPECT_TRUE(received == content.substr(kPartBytes, length));
   readers.pop_back();
-  EXPECT_NE(DirectReader::open(file.path(), 0, length), nullptr);
+  EXPECT_NE(DirectReader::open(file.get_path(), 0, length), nullptr);
 }
 
 }  // namespace

@@ -93,7 +93,7 @@ Result<bool> File::try_lock() const {
 
 Status sync_directory(const std::filesystem::path& directory) {
   const File file = FTA_TRY(File::open(directory, O_RDONLY | O_DIRECTORY));
-  if (::fsync(file.descriptor()) != 0) return make_system_error("sync", file.path());
+  if (::fsync(file.get_descriptor()) != 0) return make_system_error("sync", file.get_path());
   return {};
 }
 
@@ -118,8 +118,8 @@ Result<std::string> read_file(const std::filesystem::path& path) {
   const File file = FTA_TRY(File::open(path, O_RDONLY));
   std::string content;
   std::array<char, 65536> buffer;  // read(2), not read_at: `path` may be a pipe.
-  while (const ssize_t byte_count = ::read(file.descriptor(), buffer.data(), buffer.size())) {
-    if (byte_count < 0) return make_system_error("read", file.path());
+  while (const ssize_t byte_count = ::read(file.get_descriptor(), buffer.data(), buffer.size())) {
+    if (byte_count < 0) return make_system_error("read", file.get_path());
     content.append(buffer.data(), byte_count);
   }
   return content;

@@ -36,8 +36,8 @@ class File {
   // Takes the exclusive flock(2), which lasts until the file closes. Returns false if another holder has it.
   Result<bool> try_lock() const;
 
-  int descriptor() const { return descriptor_; }
-  const std::string& path() const { return path_; }
+  int get_descriptor() const { return descriptor_; }
+  const std::string& get_path() const { return path_; }
 
  private:
   int descriptor_ = -1;

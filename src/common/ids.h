@@ -41,7 +41,7 @@ class IdGenerator {
   explicit IdGenerator(Incarnation incarnation) : prefix_(incarnation.value << kCounterBits) {}
 
   template <class T>
-  T generate() {
+  T generate_id() {
     const int64_t counter = ++counter_;
     FTA_CHECK(counter < (int64_t{1} << kCounterBits));
     return T{prefix_ | counter};

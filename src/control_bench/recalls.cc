@@ -37,10 +37,11 @@ Status measure_takeover(const Run& run, const std::string& name) {
   const auto leader = std::ranges::find_if(
       nodes, [](const cluster::NodeStatus& node) { return node.role == Role::scheduler && node.is_leader; });
   if (leader == nodes.end()) return make_error(ErrorCode::not_found, "the scheduler leader is not on this host");
-  ClusterConfig survivors = run.config;
-  std::erase_if(survivors.nodes, [&](const NodeConfig& node) { return node.name == leader->name; });
-  const Run standby{{run.directory, survivors, run.authority, run.client, run.catalog, run.history, run.recorder},
-                    run.options};
+  ClusterConfig remaining_config = run.config;
+  std::erase_if(remaining_config.nodes, [&](const NodeConfig& node) { return node.name == leader->name; });
+  const Run standby{
+      {run.directory, remaining_config, run.authority, run.client, run.catalog, run.history, run.recorder},
+      run.options};
   const TickHistogram before = FTA_TRY(scrape_ticks(standby));
   const double start_s = get_monotonic_s();
   FTA_TRY(cluster::kill_node(run.directory, leader->name));

@@ -14,7 +14,7 @@ Status delete_files(const Call& call) {
   const catalog::DeleteFiles operation{FTA_TRY(call.get_identity()),
                                        FTA_TRY(authorize_paths(call, texts, auth::Permission::modify))};
   FTA_FAULT_POINT("delete.before_bulk_commit");
-  const catalog::DeleteFilesOutcome outcome = FTA_TRY(call.gateway.catalog().call(operation));
+  const catalog::DeleteFilesOutcome outcome = FTA_TRY(call.gateway.get_catalog().call(operation));
   FTA_FAULT_POINT("delete.after_bulk_commit");
   json::array not_found;
   for (const int64_t index : outcome.not_found_indexes) not_found.emplace_back(texts.at(index));
@@ -48,7 +48,7 @@ Status report_localities(const Call& call) {
       entry["error"] = localities[index].is_directory ? "is a directory" : "no such file";
     }
   }
-  return call.exchange.respond({200, {{"Content-Type", "application/json"}}, json::serialize(entries)});
+  return call.exchange.send_response({200, {{"Content-Type", "application/json"}}, json::serialize(entries)});
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ Status handle_api_call(const Call& call) {
   std::vector<std::string> names;
   boost::split(names, call.path.substr(kApiPrefix.size()), [](char character) { return character == '/'; });
   const std::string request_id = names.size() > 2 ? std::exchange(names[2], "ID") : "";
-  const std::string route = fmt::format("{} {}", call.exchange.request().method, fmt::join(names, "/"));
+  const std::string route = fmt::format("{} {}", call.exchange.get_request().method, fmt::join(names, "/"));
   if (route == "POST /stage") return create_stage_request(call);
   if (route == "GET /stage/ID") return poll_stage_request(call, request_id);
   if (route == "POST /stage/ID/cancel") return cancel_stage_files(call, request_id);
@@ -65,13 +65,14 @@ Status handle_api_call(const Call& call) {
   if (route == "POST /release/ID") return release_files(call, request_id);
   if (route == "POST /archiveinfo") return report_localities(call);
   if (route == "POST /delete") return delete_files(call);
-  return make_error(ErrorCode::not_found, "the API has no operation {} {}", call.exchange.request().method, call.path);
+  return make_error(ErrorCode::not_found, "the API has no operation {} {}", call.exchange.get_request().method,
+                    call.path);
 }
 
 Status handle_discovery(const Gateway& gateway, http::Exchange& exchange) {
-  const json::object endpoint{{"uri", get_public_url(gateway, exchange.request()).append(kApiPrefix)},
+  const json::object endpoint{{"uri", get_public_url(gateway, exchange.get_request()).append(kApiPrefix)},
                               {"version", "v1"}};
-  return exchange.respond_json(json::value{{"sitename", gateway.settings().site_name},
+  return exchange.respond_json(json::value{{"sitename", gateway.get_settings().site_name},
                                            {"description", "FTA " FTA_VERSION},
                                            {"endpoints", json::array(1, endpoint)}});
 }

@@ -11,7 +11,7 @@ namespace fta::gateway {
 
 Result<catalog::RequestIdentity> Call::get_identity() const {
   constexpr size_t kMaxKeyBytes = 255;
-  const auto key = exchange.request().headers.find("Idempotency-Key");
+  const auto key = exchange.get_request().headers.find("Idempotency-Key");
   if (!key) return catalog::RequestIdentity{principal.subject, generate_random_id(), false};
   if (key->empty() || key->size() > kMaxKeyBytes || !is_printable_text(*key)) {
     return make_error(ErrorCode::invalid_argument, "Idempotency-Key must be 1 to {} bytes of text", kMaxKeyBytes);
@@ -28,10 +28,10 @@ Result<bool> Call::forbids_overwrite() const {
 
 Result<catalog::Entry> Call::look_up_visible_entry() const {
   if (!principal.allows_at_or_below(auth::Permission::stat, path)) {
-    FTA_TRY(principal.require(auth::Permission::stat, path));
+    FTA_TRY(principal.require_permission(auth::Permission::stat, path));
   }
-  catalog::Entry entry = FTA_TRY(gateway.catalog().call(catalog::LookUpEntry{.path = path}));
-  if (!entry.is_directory) FTA_TRY(principal.require(auth::Permission::stat, path));
+  catalog::Entry entry = FTA_TRY(gateway.get_catalog().call(catalog::LookUpEntry{.path = path}));
+  if (!entry.is_directory) FTA_TRY(principal.require_permission(auth::Permission::stat, path));
   return entry;
 }
 
@@ -39,9 +39,9 @@ Status Call::respond_with_error(const Error& error, std::optional<int> status) c
   if (exchange.has_begun_response()) return tl::unexpected(error);
   http::Response response = http::make_problem_response(error, status);
   if (error.code == ErrorCode::not_on_disk || error.code == ErrorCode::buffer_full) {
-    response.headers.set("Retry-After", std::to_string(std::lround(gateway.settings().retry_after_s)));
+    response.headers.set("Retry-After", std::to_string(std::lround(gateway.get_settings().retry_after_s)));
   }
-  return exchange.respond(response);
+  return exchange.send_response(response);
 }
 
 tl::unexpected<Error> make_overwrite_error(std::string_view path, bool is_exclusive) {
@@ -74,7 +74,7 @@ Status StreamedResponse::append(std::string_view text) {
 }
 
 Status StreamedResponse::finish() {
-  if (!exchange_.has_begun_response()) return exchange_.respond(response_);
+  if (!exchange_.has_begun_response()) return exchange_.send_response(response_);
   return response_.body.empty() ? Status() : exchange_.write(response_.body);
 }
 

@@ -11,7 +11,7 @@ struct Call {
   const auth::Principal& principal;
   std::string path;  // Canonical.
 
-  std::string_view get_header(std::string_view name) const { return exchange.request().headers.get(name); }
+  std::string_view get_header(std::string_view name) const { return exchange.get_request().headers.get(name); }
 
   // Returns the identity of this mutation (R2), from Idempotency-Key if the request has one.
   Result<catalog::RequestIdentity> get_identity() const;

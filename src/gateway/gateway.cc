@@ -22,7 +22,7 @@ struct MethodHandler {
 };
 
 Status handle_options(const Call& call) {
-  return call.exchange.respond({200, {{"DAV", "1"}, {"Allow", kAllowedMethods}}});
+  return call.exchange.send_response({200, {{"DAV", "1"}, {"Allow", kAllowedMethods}}});
 }
 
 constexpr std::array<MethodHandler, 9> kMethodHandlers{{{"GET", handle_get, false},
@@ -36,8 +36,9 @@ constexpr std::array<MethodHandler, 9> kMethodHandlers{{{"GET", handle_get, fals
                                                         {"COPY", handle_copy, true}}};
 
 // A bearer token takes precedence over a signature, because gfal2 reuses a redirect after its signature has expired.
-Result<std::shared_ptr<const auth::Principal>> authenticate(const Gateway& gateway, const http::Request& request) {
-  auto principal = gateway.context.authenticate(request);
+Result<std::shared_ptr<const auth::Principal>> authenticate_request(const Gateway& gateway,
+                                                                    const http::Request& request) {
+  auto principal = gateway.context.authenticate_request(request);
   const std::string_view signature = request.get_parameter(kSignatureParameter);
   if (principal || signature.empty()) return principal;
   const std::string path = FTA_TRY(normalize_path(request.path));
@@ -46,8 +47,8 @@ Result<std::shared_ptr<const auth::Principal>> authenticate(const Gateway& gatew
 }
 
 Status handle_request(Gateway& gateway, http::Exchange& exchange) {
-  const http::Request& request = exchange.request();
-  const auto principal = FTA_TRY(authenticate(gateway, request));
+  const http::Request& request = exchange.get_request();
+  const auto principal = FTA_TRY(authenticate_request(gateway, request));
   const Call call{gateway, exchange, *principal, FTA_TRY(normalize_path(request.path))};
   const auto handler = std::ranges::find(kMethodHandlers, request.method, &MethodHandler::method);
   const bool is_mutation = handler != kMethodHandlers.end() && handler->is_mutation;
@@ -58,7 +59,7 @@ Status handle_request(Gateway& gateway, http::Exchange& exchange) {
     http::Response response = http::make_problem_response(
         {ErrorCode::invalid_argument, fmt::format("method {} is not supported on files", request.method)}, 405);
     response.headers.set("Allow", kAllowedMethods);
-    return exchange.respond(response);
+    return exchange.send_response(response);
   }
   if (is_mutation) {
     FTA_TRY(check_not_reserved(call.path));

@@ -29,8 +29,8 @@ struct Gateway {
   http::Client external_client;  // For third-party copy. It has no token of this cluster.
   CleanupQueue cleanups;
 
-  const Settings& settings() const { return context.config.settings; }
-  catalog::Catalog& catalog() const { return context.catalog(); }
+  const Settings& get_settings() const { return context.config.settings; }
+  catalog::Catalog& get_catalog() const { return context.get_catalog(); }
 };
 
 // Registers the routes. The result must outlive the HTTP server.

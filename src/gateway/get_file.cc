@@ -54,10 +54,10 @@ Result<bool> check_preconditions(const Call& call, const catalog::Entry& entry) 
 // Returns the signed URL of a node that holds `entry`, unless this node should send the `byte_count` bytes itself.
 std::optional<std::string> choose_redirect(const Call& call, const catalog::Entry& entry, int64_t byte_count) {
   const node::NodeContext& context = call.gateway.context;
-  if (byte_count < call.gateway.settings().redirect_threshold_bytes ||
-      call.exchange.request().query.contains(kSignatureParameter) ||
+  if (byte_count < call.gateway.get_settings().redirect_threshold_bytes ||
+      call.exchange.get_request().query.contains(kSignatureParameter) ||
       call.get_header("Prefer").find("no-redirect") != std::string_view::npos ||
-      std::ranges::count(entry.replicas, context.membership.node_id(), &catalog::ReplicaLocation::node_id) > 0) {
+      std::ranges::count(entry.replicas, context.membership.get_node_id(), &catalog::ReplicaLocation::node_id) > 0) {
     return std::nullopt;
   }
   const NodeId node_id = entry.replicas[std::random_device()() % entry.replicas.size()].node_id;
@@ -105,7 +105,7 @@ Status send_file(const Call& call, const catalog::Entry& entry) {
   if (entry.is_directory) {
     return make_error(ErrorCode::is_a_directory, "{} is a directory; PROPFIND lists it", call.path);
   }
-  if (FTA_TRY(check_preconditions(call, entry))) return call.exchange.respond({304, make_entity_headers(entry)});
+  if (FTA_TRY(check_preconditions(call, entry))) return call.exchange.send_response({304, make_entity_headers(entry)});
   // A date in If-Range never matches: a file can be replaced within one second.
   const std::string_view if_range = call.get_header("If-Range");
   const bool is_range_current = if_range.empty() || if_range == format_etag(entry.file_id);
@@ -114,15 +114,15 @@ Status send_file(const Call& call, const catalog::Entry& entry) {
     http::Response response = http::make_problem_response(
         {ErrorCode::invalid_argument, fmt::format("Range selects none of the {} bytes of the file", entry.size)}, 416);
     response.headers.set("Content-Range", fmt::format("bytes */{}", entry.size));
-    return call.exchange.respond(response);
+    return call.exchange.send_response(response);
   }
-  if (entry.size == 0) return call.exchange.respond({200, make_entity_headers(entry)});
+  if (entry.size == 0) return call.exchange.send_response({200, make_entity_headers(entry)});
   FTA_TRY(require_disk_copy(call, entry));
   const std::vector<ByteRange> ranges = requested.value_or(std::vector<ByteRange>{{0, entry.size}});
   if (const auto url = choose_redirect(call, entry, sum_lengths(ranges))) {
-    return call.exchange.respond({307,
-                                  {{"Location", *url}, {"Content-Type", "text/plain"}},
-                                  "The file is on another node: follow Location (curl -L).\n"});
+    return call.exchange.send_response({307,
+                                        {{"Location", *url}, {"Content-Type", "text/plain"}},
+                                        "The file is on another node: follow Location (curl -L).\n"});
   }
   return send_ranges(call, entry, ranges, requested ? 206 : 200);
 }
@@ -141,8 +141,8 @@ Status read_ranges(Gateway& gateway, const catalog::Entry& entry, std::span<cons
       position = range.offset;
       run_end = find_run_end(ranges.subspan(index));
       FTA_FAULT_POINT("read.before_open");
-      reader = FTA_TRY(gateway.buffer.replica_client().open_reader({entry.file_id, entry.size, entry.adler32},
-                                                                   entry.replicas, position, run_end - position));
+      reader = FTA_TRY(gateway.buffer.get_replica_client().open_reader({entry.file_id, entry.size, entry.adler32},
+                                                                       entry.replicas, position, run_end - position));
     }
     while (position < get_end(range)) {
       if (block.empty()) block = FTA_TRY(reader->read());
@@ -154,7 +154,7 @@ Status read_ranges(Gateway& gateway, const catalog::Entry& entry, std::span<cons
       if (is_gap) continue;
       if (index + 1 == ranges.size() && position == get_end(range)) {
         FTA_FAULT_POINT("read.before_confirm");
-        FTA_TRY(gateway.catalog().call(catalog::LookUpEntry{.file_id = entry.file_id}));
+        FTA_TRY(gateway.get_catalog().call(catalog::LookUpEntry{.file_id = entry.file_id}));
       }
       FTA_TRY(sink(index, data));
       gateway.metrics.sent_bytes.Increment(data.size());
@@ -168,13 +168,13 @@ Status require_disk_copy(const Call& call, const catalog::Entry& entry) {
   call.gateway.metrics.offline_reads.Increment();
   const auto code = ErrorCode::not_on_disk;
   if (entry.locality == catalog::Locality::lost) return make_error(code, "{} has no healthy copy", call.path);
-  if (!call.principal.allows(auth::Permission::stage, call.path)) {
+  if (!call.principal.has_permission(auth::Permission::stage, call.path)) {
     return make_error(code, "{} is not on disk, and recalling it needs storage.stage", call.path);
   }
-  FTA_TRY(call.gateway.catalog().call(catalog::StageFiles{
+  FTA_TRY(call.gateway.get_catalog().call(catalog::StageFiles{
       .request_id = derive_request_id(call.principal.subject, fmt::format("read {}", entry.file_id)),
       .user = call.principal.subject,
-      .files = {{.path = call.path, .pin_lifetime_s = call.gateway.settings().read_pin_lifetime_s}},
+      .files = {{.path = call.path, .pin_lifetime_s = call.gateway.get_settings().read_pin_lifetime_s}},
       .request_file_count = 1,
       .restarts_finished = true}));
   return make_error(code, "{} is not on disk; its recall is queued", call.path);
@@ -182,9 +182,9 @@ Status require_disk_copy(const Call& call, const catalog::Entry& entry) {
 
 Status handle_get(const Call& call) {
   constexpr int kMaxAttemptCount = 4;
-  FTA_TRY(call.principal.require(auth::Permission::read, call.path));
+  FTA_TRY(call.principal.require_permission(auth::Permission::read, call.path));
   for (int attempt = 1;; ++attempt) {
-    const catalog::Entry entry = FTA_TRY(call.gateway.catalog().call(catalog::LookUpEntry{.path = call.path}));
+    const catalog::Entry entry = FTA_TRY(call.gateway.get_catalog().call(catalog::LookUpEntry{.path = call.path}));
     Status status = send_file(call, entry);
     if (status) return status;
     Error& error = status.error();
@@ -205,7 +205,7 @@ Status handle_get(const Call& call) {
 
 Status handle_head(const Call& call) {
   const catalog::Entry entry = FTA_TRY(call.look_up_visible_entry());
-  if (entry.is_directory) return call.exchange.respond({200, {{"Content-Type", "httpd/unix-directory"}}});
+  if (entry.is_directory) return call.exchange.send_response({200, {{"Content-Type", "httpd/unix-directory"}}});
   const int status = FTA_TRY(check_preconditions(call, entry)) ? 304 : 200;
   return call.exchange.begin_response(status, make_entity_headers(entry), entry.size);
 }

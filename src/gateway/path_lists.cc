@@ -25,7 +25,7 @@ Result<std::vector<std::string>> read_path_list(const Call& call) {
 
 Result<std::string> authorize_path(const Call& call, std::string_view text, auth::Permission permission) {
   std::string path = FTA_TRY(parse_json_path(text));
-  FTA_TRY(call.principal.require(permission, path));
+  FTA_TRY(call.principal.require_permission(permission, path));
   return path;
 }
 
@@ -51,7 +51,7 @@ Result<std::vector<catalog::PathLocality>> get_localities(const Call& call, cons
   std::vector<catalog::PathLocality> localities(paths.size());
   FTA_TRY(process_in_parts(paths.size(), [&](size_t begin, size_t end) -> Status {
     const auto part =
-        FTA_TRY(call.gateway.catalog().call(catalog::GetLocalities{{paths.begin() + begin, paths.begin() + end}}));
+        FTA_TRY(call.gateway.get_catalog().call(catalog::GetLocalities{{paths.begin() + begin, paths.begin() + end}}));
     FTA_CHECK(part.size() == end - begin);
     std::ranges::copy(part, localities.begin() + begin);
     return {};

@@ -23,12 +23,12 @@ class FileStorer {
     commit_ = {
         .identity = std::move(identity),
         .path = call.path,
-        .may_replace = !request.is_exclusive && call.principal.allows(auth::Permission::modify, call.path),
+        .may_replace = !request.is_exclusive && call.principal.has_permission(auth::Permission::modify, call.path),
         .adler32 = kInitialAdler32,
         .collocation_hint = parse_collocation_hint(metadata.empty() ? call.get_header("TransferMetadata") : metadata)};
   }
 
-  Result<catalog::UploadOutcome> store() {
+  Result<catalog::UploadOutcome> store_file() {
     if (request_.size == 0) return commit_empty_file();
     FTA_TRY(check_size(request_.size.value_or(0)));
     auto upload = gateway_.buffer.open_upload(request_.size);
@@ -39,15 +39,15 @@ class FileStorer {
     }
     if (!upload) {
       // A repeat gets its first outcome, and a conflict its own error, whatever the state of the buffer.
-      const catalog::UploadOutcome outcome = FTA_TRY(gateway_.catalog().call(make_begin_operation()));
+      const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(make_begin_operation()));
       if (outcome.is_stored) return outcome;
       return tl::unexpected(upload.error());
     }
-    const FileId file_id = (*upload)->file_id();
+    const FileId file_id = (*upload)->get_file_id();
     auto outcome = store_replicas(std::move(*upload));
     if (may_be_registered_ && !(outcome && outcome->file_id == file_id)) {
       // Safe after a commit of unknown outcome too: the catalog ignores the abort of a committed upload.
-      gateway_.cleanups.add_task([&catalog = gateway_.catalog(), file_id]() -> Status {
+      gateway_.cleanups.add_task([&catalog = gateway_.get_catalog(), file_id]() -> Status {
         FTA_FAULT_POINT("write.before_abort");
         FTA_TRY(catalog.call(catalog::AbortUpload{file_id}));
         FTA_FAULT_POINT("write.after_abort");
@@ -59,22 +59,22 @@ class FileStorer {
 
  private:
   catalog::BeginUpload make_begin_operation() const {
-    return {commit_.identity, gateway_.context.membership.incarnation(), commit_.path, commit_.may_replace};
+    return {commit_.identity, gateway_.context.membership.get_incarnation(), commit_.path, commit_.may_replace};
   }
 
   Status check_size(int64_t size) const {
     // The path is part of the framing, and a rename can lengthen it before the file is archived or repacked.
-    const int64_t max_size = tape::get_max_file_size(gateway_.settings().tape_capacity_bytes, kMaxPathBytes);
+    const int64_t max_size = tape::get_max_file_size(gateway_.get_settings().tape_capacity_bytes, kMaxPathBytes);
     if (size <= max_size) return {};
     return make_error(ErrorCode::too_large, "the file is larger than {} bytes, the most that one tape holds", max_size);
   }
 
   Result<catalog::UploadOutcome> store_replicas(std::unique_ptr<buffer::Upload> upload) {
     catalog::BeginUpload begin = make_begin_operation();
-    begin.file_id = upload->file_id();
-    begin.replicas = upload->replicas();
+    begin.file_id = upload->get_file_id();
+    begin.replicas = upload->get_replicas();
     FTA_FAULT_POINT("write.before_begin");
-    auto previous = gateway_.catalog().call(begin);
+    auto previous = gateway_.get_catalog().call(begin);
     may_be_registered_ = previous ? !previous->is_stored : previous.error().is_retryable();
     if (!previous || previous->is_stored) return previous;
     FTA_FAULT_POINT("write.after_begin");
@@ -100,7 +100,7 @@ class FileStorer {
   }
 
   Result<catalog::UploadOutcome> commit_empty_file() {
-    commit_.file_id = gateway_.context.membership.ids().generate<FileId>();
+    commit_.file_id = gateway_.context.membership.get_id_generator().generate_id<FileId>();
     return commit_file();
   }
 
@@ -110,7 +110,7 @@ class FileStorer {
                         format_digest(*request_.adler32), commit_.size, format_digest(commit_.adler32));
     }
     FTA_FAULT_POINT("write.before_commit");
-    const catalog::UploadOutcome outcome = FTA_TRY(gateway_.catalog().call(commit_));
+    const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(commit_));
     FTA_FAULT_POINT("write.after_commit");
     if (outcome.file_id == commit_.file_id) {
       gateway_.metrics.stored_files.Increment();
@@ -127,7 +127,7 @@ class FileStorer {
 };
 
 Result<catalog::UploadOutcome> receive_file(const Call& call) {
-  FTA_TRY(call.principal.require(auth::Permission::create, call.path));
+  FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
   if (!call.get_header("Content-Range").empty()) {
     return make_error(ErrorCode::invalid_argument, "PUT does not support Content-Range: a file is written whole");
   }
@@ -140,7 +140,7 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
     if (length || length.error().code != ErrorCode::unavailable) return length;
     return make_error(ErrorCode::invalid_argument, "the request body is incomplete: {}", length.error().message);
   };
-  return store_file(call, {.size = call.exchange.request().content_length,
+  return store_file(call, {.size = call.exchange.get_request().content_length,
                            .adler32 = FTA_TRY(parse_digest(call.get_header("Digest"))),
                            .is_exclusive = !if_none_match.empty(),
                            .source = read_body});
@@ -149,7 +149,7 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
 }  // namespace
 
 Result<catalog::UploadOutcome> store_file(const Call& call, const StoreRequest& request) {
-  auto outcome = FileStorer(call, request, FTA_TRY(call.get_identity())).store();
+  auto outcome = FileStorer(call, request, FTA_TRY(call.get_identity())).store_file();
   if (outcome) return outcome;
   if (outcome.error().code == ErrorCode::buffer_full) call.gateway.metrics.refused_uploads.Increment();
   if (outcome.error().code == ErrorCode::already_exists) return make_overwrite_error(call.path, request.is_exclusive);
@@ -166,7 +166,7 @@ int get_upload_status(const Error& error) {
 Status handle_put(const Call& call) {
   const auto outcome = receive_file(call);
   if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));
-  return call.exchange.respond(
+  return call.exchange.send_response(
       {201, {{"ETag", format_etag(outcome->file_id)}, {"Digest", format_digest(outcome->adler32)}}});
 }
 

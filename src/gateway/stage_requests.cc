@@ -35,7 +35,7 @@ Status require_stage_scope(const Call& call) {
 
 // Returns the user whose requests the caller can poll, cancel and delete; empty (anyone) for an operator.
 Result<std::string> get_request_owner(const Call& call) {
-  if (call.principal.allows(auth::Permission::admin)) return "";
+  if (call.principal.has_permission(auth::Permission::admin)) return "";
   FTA_TRY(require_stage_scope(call));
   return call.principal.subject;
 }
@@ -49,7 +49,7 @@ Result<std::string> get_member_key(const std::string& text) {
 
 // A path that is malformed or out of scope fails alone, since FTS fails a whole batch when its submission fails.
 Result<catalog::StageTarget> make_stage_target(const Call& call, RequestedFile file) {
-  const Settings& settings = call.gateway.settings();
+  const Settings& settings = call.gateway.get_settings();
   catalog::StageTarget target{.pin_lifetime_s = settings.pin_lifetime_s};
   if (file.diskLifetime) {
     target.pin_lifetime_s = std::min(FTA_TRY(parse_duration_s(*file.diskLifetime)), settings.max_pin_lifetime_s);
@@ -153,7 +153,7 @@ Status create_stage_request(const Call& call) {
   const catalog::RequestIdentity identity = FTA_TRY(call.get_identity());
   const std::string request_id = derive_request_id(identity.user, "stage " + identity.key);
   const std::vector<catalog::StageTarget> targets = FTA_TRY(read_stage_targets(call));
-  catalog::Catalog& catalog = call.gateway.catalog();
+  catalog::Catalog& catalog = call.gateway.get_catalog();
   Status status = process_in_parts(targets.size(), [&](size_t begin, size_t end) -> Status {
     FTA_TRY(catalog.call(catalog::StageFiles{
         request_id, identity.user, {targets.begin() + begin, targets.begin() + end}, std::ssize(targets)}));
@@ -171,9 +171,10 @@ Status create_stage_request(const Call& call) {
   }
   call.gateway.metrics.staged_files.Increment(targets.size());
   http::Response response = http::make_json_response(json::value{{"requestId", request_id}}, 201);
-  response.headers.set("Location", fmt::format("{}{}/stage/{}", get_public_url(call.gateway, call.exchange.request()),
-                                               kApiPrefix, request_id));
-  return call.exchange.respond(response);
+  response.headers.set(
+      "Location",
+      fmt::format("{}{}/stage/{}", get_public_url(call.gateway, call.exchange.get_request()), kApiPrefix, request_id));
+  return call.exchange.send_response(response);
 }
 
 Status poll_stage_request(const Call& call, const std::string& request_id) {
@@ -185,7 +186,7 @@ Status poll_stage_request(const Call& call, const std::string& request_id) {
   bool is_complete = true;
   const char* separator = "";
   do {
-    const catalog::StagePage page = FTA_TRY(call.gateway.catalog().call(operation));
+    const catalog::StagePage page = FTA_TRY(call.gateway.get_catalog().call(operation));
     created_at_s = static_cast<int64_t>(page.created_at_s);
     for (const catalog::StageFile& file : page.files) {
       FTA_TRY(response.append(std::exchange(separator, ",") + format_stage_file(file, created_at_s)));
@@ -202,12 +203,12 @@ Status poll_stage_request(const Call& call, const std::string& request_id) {
 Status cancel_stage_files(const Call& call, const std::string& request_id) {
   catalog::CancelStageFiles operation{request_id, FTA_TRY(get_request_owner(call)), FTA_TRY(read_path_list(call))};
   for (std::string& path : operation.paths) path = FTA_TRY(get_member_key(path));
-  FTA_TRY(call.gateway.catalog().call(operation));
+  FTA_TRY(call.gateway.get_catalog().call(operation));
   return call.exchange.respond_json(catalog::Empty{});
 }
 
 Status delete_stage_request(const Call& call, const std::string& request_id) {
-  FTA_TRY(remove_request(call.gateway.catalog(), {request_id, FTA_TRY(get_request_owner(call))}));
+  FTA_TRY(remove_request(call.gateway.get_catalog(), {request_id, FTA_TRY(get_request_owner(call))}));
   return call.exchange.respond_json(catalog::Empty{});
 }
 
@@ -217,7 +218,7 @@ Status release_files(const Call& call, const std::string& request_id) {
   std::atomic<int64_t> evicting_count = 0;
   FTA_TRY(process_in_parts(paths.size(), [&](size_t begin, size_t end) -> Status {
     const catalog::ReleaseFiles part{request_id, call.principal.subject, {paths.begin() + begin, paths.begin() + end}};
-    evicting_count += FTA_TRY(call.gateway.catalog().call(part)).item_count;
+    evicting_count += FTA_TRY(call.gateway.get_catalog().call(part)).item_count;
     return {};
   }));
   if (evicting_count > 0) FTA_TRY(wait_for_eviction(call, paths));

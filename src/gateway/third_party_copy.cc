@@ -36,7 +36,7 @@ class Transfer {
         requires_checksum_(boost::iequals(call.get_header("RequireChecksumVerification"), "true")) {}
 
   Status pull_file() {
-    FTA_TRY(call_.principal.require(auth::Permission::create, call_.path));
+    FTA_TRY(call_.principal.require_permission(auth::Permission::create, call_.path));
     FTA_TRY(check_url(remote_.url));
     const bool is_exclusive = FTA_TRY(call_.forbids_overwrite());
     auto request = open_source();
@@ -51,9 +51,9 @@ class Transfer {
   }
 
   Status push_file() {
-    FTA_TRY(call_.principal.require(auth::Permission::read, call_.path));
+    FTA_TRY(call_.principal.require_permission(auth::Permission::read, call_.path));
     FTA_TRY(check_url(remote_.url));
-    const catalog::Entry entry = FTA_TRY(call_.gateway.catalog().call(catalog::LookUpEntry{.path = call_.path}));
+    const catalog::Entry entry = FTA_TRY(call_.gateway.get_catalog().call(catalog::LookUpEntry{.path = call_.path}));
     if (entry.is_directory) return make_error(ErrorCode::is_a_directory, "{} is a directory", call_.path);
     const bool is_exclusive = FTA_TRY(call_.forbids_overwrite());
     FTA_TRY(require_disk_copy(call_, entry));
@@ -86,7 +86,7 @@ class Transfer {
   Status check_url(const std::string& text) const {
     const auto url = http::parse_url(text);
     if (!url) return make_error(ErrorCode::invalid_argument, "the remote URL is not a valid http or https URL");
-    if (is_host_allowed(*url, call_.gateway.settings().third_party_copy_hosts)) return {};
+    if (is_host_allowed(*url, call_.gateway.get_settings().third_party_copy_hosts)) return {};
     return make_error(ErrorCode::permission_denied, "third_party_copy_hosts does not list host {} port {}", url->host,
                       url->port);
   }
@@ -112,7 +112,7 @@ class Transfer {
     constexpr int kMaxRedirectCount = 5;
     for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
       StreamPointer stream = FTA_TRY(send(request));
-      const http::Response& head = stream->head();
+      const http::Response& head = stream->get_head();
       if (head.status == 200 || (request.method == "PUT" && (head.status == 201 || head.status == 204))) return stream;
       if (head.status / 100 != 3 || !head.headers.find("Location")) {
         return make_error(ErrorCode::unavailable, "the remote server answered {} with status {}", request.method,
@@ -134,7 +134,7 @@ class Transfer {
     request.method = "HEAD";
     request.headers.set("Want-Digest", "adler32");
     const auto stream = open_download(request);
-    const auto adler32 = parse_digest(stream ? (*stream)->head().headers.get("Digest") : "").value_or(std::nullopt);
+    const auto adler32 = parse_digest(stream ? (*stream)->get_head().headers.get("Digest") : "").value_or(std::nullopt);
     if (adler32 || !requires_checksum_) return adler32;
     return make_error(ErrorCode::digest_mismatch, "RequireChecksumVerification is true, but {}",
                       stream ? "the remote server reports no Adler-32" : stream.error().message);
@@ -143,7 +143,7 @@ class Transfer {
   Result<StoreRequest> open_source() {
     const std::optional<uint32_t> adler32 = FTA_TRY(fetch_remote_adler32());
     const std::shared_ptr<http::Stream> stream = FTA_TRY(open_download(remote_));
-    if (!adler32 && !stream->content_length()) {
+    if (!adler32 && !stream->get_content_length()) {
       return make_error(ErrorCode::unavailable,
                         "the source has neither Content-Length nor Digest to detect truncation");
     }
@@ -153,7 +153,7 @@ class Transfer {
       transferred_bytes_ += length;
       return length;
     };
-    return StoreRequest{.size = stream->content_length(), .adler32 = adler32, .source = read_source};
+    return StoreRequest{.size = stream->get_content_length(), .adler32 = adler32, .source = read_source};
   }
 
   Status send_file(const catalog::Entry& entry, bool is_exclusive) {
@@ -196,7 +196,7 @@ bool is_host_allowed(const http::Url& url, std::string_view allowed_hosts) {
 }
 
 Status handle_copy(const Call& call) {
-  if (call.gateway.settings().third_party_copy_hosts.empty()) {
+  if (call.gateway.get_settings().third_party_copy_hosts.empty()) {
     // On 501, unlike 403, gfal2 copies the bytes itself.
     return call.respond_with_error(
         {ErrorCode::permission_denied, "third-party copy is disabled: third_party_copy_hosts is empty"}, 501);
@@ -210,7 +210,7 @@ Status handle_copy(const Call& call) {
     return make_error(ErrorCode::invalid_argument, "Credential must be none; send TransferHeaderAuthorization");
   }
   Transfer transfer(call, source.empty() ? destination : source,
-                    FTA_TRY(get_transfer_headers(call.exchange.request())));
+                    FTA_TRY(get_transfer_headers(call.exchange.get_request())));
   const Status status = source.empty() ? transfer.push_file() : transfer.pull_file();
   if (!status && !call.exchange.has_begun_response()) {
     return call.respond_with_error(status.error(), get_upload_status(status.error()));

@@ -13,7 +13,7 @@ Status append_children(const Call& call, StreamedResponse& response) {
   const std::string prefix = call.path == "/" ? "/" : call.path + "/";
   catalog::ListDirectory list{.path = call.path};
   while (true) {
-    const std::vector<catalog::Entry> children = FTA_TRY(call.gateway.catalog().call(list));
+    const std::vector<catalog::Entry> children = FTA_TRY(call.gateway.get_catalog().call(list));
     for (const catalog::Entry& child : children) {
       FTA_TRY(response.append(format_response_element(prefix + child.name, child)));
     }
@@ -25,24 +25,24 @@ Status append_children(const Call& call, StreamedResponse& response) {
 }  // namespace
 
 Status handle_delete(const Call& call) {
-  FTA_TRY(call.principal.require(auth::Permission::modify, call.path));
+  FTA_TRY(call.principal.require_permission(auth::Permission::modify, call.path));
   const catalog::DeleteEntry operation{FTA_TRY(call.get_identity()), call.path,
                                        boost::iequals(call.get_header("Depth"), "infinity")};
   FTA_FAULT_POINT("delete.before_commit");
-  FTA_TRY(call.gateway.catalog().call(operation));
+  FTA_TRY(call.gateway.get_catalog().call(operation));
   FTA_FAULT_POINT("delete.after_commit");
-  return call.exchange.respond({204});
+  return call.exchange.send_response({204});
 }
 
 Status handle_mkcol(const Call& call) {
   if (!call.principal.allows_at_or_below(auth::Permission::create, call.path)) {
-    return call.principal.require(auth::Permission::create, call.path);
+    return call.principal.require_permission(auth::Permission::create, call.path);
   }
   if (char byte = 0; FTA_TRY(call.exchange.read({&byte, 1})) > 0) {
     return call.respond_with_error({ErrorCode::invalid_argument, "MKCOL takes no body"}, 415);
   }
-  const auto outcome = call.gateway.catalog().call(catalog::MakeDirectory{FTA_TRY(call.get_identity()), call.path});
-  if (outcome) return call.exchange.respond({201});
+  const auto outcome = call.gateway.get_catalog().call(catalog::MakeDirectory{FTA_TRY(call.get_identity()), call.path});
+  if (outcome) return call.exchange.send_response({201});
   if (outcome.error().code == ErrorCode::already_exists) return call.respond_with_error(outcome.error(), 405);
   return tl::unexpected(outcome.error());
 }
@@ -51,14 +51,14 @@ Status handle_move(const Call& call) {
   const auto destination = parse_url_path(call.get_header("Destination"));
   if (!destination) return make_error(ErrorCode::invalid_argument, "Destination: {}", destination.error().message);
   FTA_TRY(check_not_reserved(*destination));
-  FTA_TRY(call.principal.require(auth::Permission::create, call.path));
-  FTA_TRY(call.principal.require(auth::Permission::create, *destination));
+  FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
+  FTA_TRY(call.principal.require_permission(auth::Permission::create, *destination));
   const bool is_exclusive = FTA_TRY(call.forbids_overwrite());
-  const bool may_replace = !is_exclusive && call.principal.allows(auth::Permission::modify, *destination);
-  const auto outcome = call.gateway.catalog().call(
+  const bool may_replace = !is_exclusive && call.principal.has_permission(auth::Permission::modify, *destination);
+  const auto outcome = call.gateway.get_catalog().call(
       catalog::MoveEntry{FTA_TRY(call.get_identity()), call.path, *destination, may_replace});
   // Also after a replacement, where RFC 4918 has 204: Rucio accepts only 201.
-  if (outcome) return call.exchange.respond({201});
+  if (outcome) return call.exchange.send_response({201});
   if (outcome.error().code == ErrorCode::already_exists && !may_replace) {
     return make_overwrite_error(*destination, is_exclusive);
   }
@@ -78,7 +78,7 @@ Status handle_propfind(const Call& call) {
   FTA_TRY(response.append(kMultistatusStart));
   FTA_TRY(response.append(format_response_element(call.path, entry)));
   if (entry.is_directory && depth != "0") {
-    FTA_TRY(call.principal.require(auth::Permission::stat, call.path));
+    FTA_TRY(call.principal.require_permission(auth::Permission::stat, call.path));
     FTA_TRY(append_children(call, response));
   }
   FTA_TRY(response.append(kMultistatusEnd));

@@ -13,7 +13,7 @@ class ConnectionPool {
  public:
   explicit ConnectionPool(ClientOptions options) : options_(std::move(options)) {}
 
-  const ClientOptions& options() const { return options_; }
+  const ClientOptions& get_options() const { return options_; }
 
   // Returns the most recently used connection that is still open, or nullptr.
   std::unique_ptr<Connection> take_connection(const Url& url) {
@@ -24,7 +24,7 @@ class ConnectionPool {
       IdleConnection idle = std::move(found->second.back());
       found->second.pop_back();
       lock.unlock();
-      if (get_monotonic_s() < idle.expiry_s && !idle.connection->socket().is_readable()) {
+      if (get_monotonic_s() < idle.expiry_s && !idle.connection->get_socket().is_readable()) {
         return std::move(idle.connection);
       }
     }
@@ -110,15 +110,15 @@ class PooledStream final : public Stream {
         body_(request.body),
         upload_(upload),
         stop_(request.stop),
-        timeout_s_(request.io_timeout_s.value_or(pool_->options().io_timeout_s)),
+        timeout_s_(request.io_timeout_s.value_or(pool_->get_options().io_timeout_s)),
         is_continue_pending_(upload && upload->expects_continue) {
-    const std::string& token = pool_->options().bearer_token;
+    const std::string& token = pool_->get_options().bearer_token;
     if (!token.empty() && !headers_.find("Authorization")) headers_.add("Authorization", "Bearer " + token);
   }
 
   ~PooledStream() override {
     if (!is_request_complete_ || !is_keep_alive_ || connection_->get_unread_bytes() != 0) return;
-    connection_->socket().set_stop_token({});
+    connection_->get_socket().set_stop_token({});
     if (stop_.stop_requested() || connection_->has_buffered_input()) return;
     pool_->return_connection(url_, std::move(connection_));
   }
@@ -150,8 +150,8 @@ class PooledStream final : public Stream {
     return {};
   }
 
-  const Response& head() const override { return head_; }
-  std::optional<int64_t> content_length() const override { return content_length_; }
+  const Response& get_head() const override { return head_; }
+  std::optional<int64_t> get_content_length() const override { return content_length_; }
 
   std::optional<int64_t> get_unread_bytes() const override { return connection_->get_unread_bytes(); }
 
@@ -160,7 +160,7 @@ class PooledStream final : public Stream {
     return connection_->read_body(buffer);
   }
 
-  void set_io_timeout(double timeout_s) override { connection_->socket().set_timeout(timeout_s_ = timeout_s); }
+  void set_io_timeout(double timeout_s) override { connection_->get_socket().set_timeout(timeout_s_ = timeout_s); }
 
  private:
   Status begin_write() {
@@ -172,8 +172,8 @@ class PooledStream final : public Stream {
   // Connects if necessary, and sends the head and any complete body.
   Status send_request() {
     if (!connection_) connection_ = FTA_TRY(pool_->create_connection(url_, timeout_s_, stop_));
-    connection_->socket().set_timeout(timeout_s_);
-    connection_->socket().set_stop_token(stop_);
+    connection_->get_socket().set_timeout(timeout_s_);
+    connection_->get_socket().set_stop_token(stop_);
     const std::string host = url_.host.find(':') == std::string::npos ? url_.host : "[" + url_.host + "]";
     std::string start = fmt::format("{} {} HTTP/1.1\r\nHost: {}:{}\r\n{}", method_, url_.target, host, url_.port,
                                     is_continue_pending_ ? "Expect: 100-continue\r\n" : "");
@@ -242,7 +242,7 @@ Result<size_t> Stream::read(std::span<char> buffer) {
 
 Result<Response> Stream::read_response(size_t max_bytes) {
   FTA_TRY(read_head());
-  Response response = head();
+  Response response = get_head();
   response.body = FTA_TRY(read_to_end([this](auto part) { return read_some(part); }, get_unread_bytes(), max_bytes));
   return response;
 }

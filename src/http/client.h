@@ -44,10 +44,11 @@ class Stream {
   // Ends the request body, without waiting for the response. Fails if fewer bytes than announced were written.
   virtual Status finish_request() = 0;
 
-  // Waits for the head of the final response, unless it has arrived. head() and content_length() are valid afterwards.
+  // Waits for the head of the final response, unless it has arrived. get_head() and get_content_length() are valid
+  // afterwards.
   virtual Status read_head() = 0;
-  virtual const Response& head() const = 0;  // Its body is empty.
-  virtual std::optional<int64_t> content_length() const = 0;
+  virtual const Response& get_head() const = 0;  // Its body is empty.
+  virtual std::optional<int64_t> get_content_length() const = 0;
   // The remaining length of the response body, if it is known.
   virtual std::optional<int64_t> get_unread_bytes() const = 0;
 

@@ -29,7 +29,7 @@ class Connection {
   explicit Connection(std::unique_ptr<Socket> socket);
   ~Connection();
 
-  Socket& socket() const { return *socket_; }
+  Socket& get_socket() const { return *socket_; }
 
   // Waits for the first byte of the next message.
   Status await_input();

@@ -42,13 +42,13 @@ class ConnectionExchange final : public Exchange {
     return {};
   }
 
-  const Request& request() const override { return request_; }
+  const Request& get_request() const override { return request_; }
 
   Status accept_body() override {
     if (!is_continue_pending_) return {};
     if (has_begun_response()) return make_error(ErrorCode::internal, "the response has replaced 100 Continue");
     is_continue_pending_ = false;
-    return connection_.socket().write(std::array<std::string_view, 1>{"HTTP/1.1 100 Continue\r\n\r\n"});
+    return connection_.get_socket().write(std::array<std::string_view, 1>{"HTTP/1.1 100 Continue\r\n\r\n"});
   }
 
   Result<size_t> read_some(std::span<char> buffer) override {
@@ -86,9 +86,9 @@ class ConnectionExchange final : public Exchange {
   }
 
   bool has_begun_response() const override { return status_ != 0; }
-  bool is_peer_closed() const override { return connection_.socket().is_peer_closed(); }
+  bool is_peer_closed() const override { return connection_.get_socket().is_peer_closed(); }
   std::stop_token get_stop_token() const override { return stop_; }
-  void set_io_timeout(double timeout_s) override { connection_.socket().set_timeout(timeout_s); }
+  void set_io_timeout(double timeout_s) override { connection_.get_socket().set_timeout(timeout_s); }
   int get_status() const { return status_; }
 
   // Completes or aborts the response after a handler returned `result`. Returns true if another request can follow.
@@ -106,7 +106,7 @@ class ConnectionExchange final : public Exchange {
       return connection_.get_unread_bytes() == 0 ||
              read_to_end([&](auto buffer) { return connection_.read_body(buffer); }, {}, kMaxDiscardedBytes);
     }
-    linger();
+    drain_input();
     return false;
   }
 
@@ -138,12 +138,12 @@ class ConnectionExchange final : public Exchange {
     const int status = get_http_status(error.code);
     const bool is_masked_by_client =
         (request_.method == "PUT" || request_.method == "COPY") && (status == 500 || status == 503);
-    return respond(make_problem_response(error, is_masked_by_client ? 504 : status));
+    return send_response(make_problem_response(error, is_masked_by_client ? 504 : status));
   }
 
   // Closing with unread input resets the connection, and a client that is still sending would not see the response.
-  void linger() {
-    Socket& socket = connection_.socket();
+  void drain_input() {
+    Socket& socket = connection_.get_socket();
     socket.shut_down_writing();
     if (connection_.get_unread_bytes() == 0) return;
     socket.set_timeout(kLingerIdleTimeoutS, kLingerTotalTimeoutS);
@@ -171,8 +171,8 @@ Status call_handler(const Handler& handler, Exchange& exchange) {
 }
 
 Status reject_head(Exchange& exchange, const Error& error) {
-  if (error.code == ErrorCode::too_large) return exchange.respond(make_problem_response(error, 431));
-  if (error.code == ErrorCode::timeout) return exchange.respond(make_problem_response(error, 408));
+  if (error.code == ErrorCode::too_large) return exchange.send_response(make_problem_response(error, 431));
+  if (error.code == ErrorCode::timeout) return exchange.send_response(make_problem_response(error, 408));
   return tl::unexpected(error);
 }
 
@@ -188,29 +188,30 @@ Result<std::string> Exchange::read_body(size_t max_bytes) {
     FTA_TRY(charge_buffered_bytes(byte_count));
     return byte_count;
   };
-  return read_to_end(read_part, request().content_length, max_bytes);
+  return read_to_end(read_part, get_request().content_length, max_bytes);
 }
 
-Status Exchange::respond(const Response& response) {
+Status Exchange::send_response(const Response& response) {
   FTA_TRY(begin_response(response.status, response.headers, static_cast<int64_t>(response.body.size())));
   return write(response.body);
 }
 
 bool serve_request(Connection& connection, const Handler& handler, const ServerOptions& options,
                    const std::stop_token& stop, bool allows_keep_alive, std::atomic<int64_t>& free_body_bytes) {
-  connection.socket().set_timeout(options.idle_timeout_s);
+  connection.get_socket().set_timeout(options.idle_timeout_s);
   if (!connection.await_input()) return false;
   const double start_s = get_monotonic_s();
-  connection.socket().set_timeout(options.head_timeout_s, options.head_timeout_s);
+  connection.get_socket().set_timeout(options.head_timeout_s, options.head_timeout_s);
   Result<Head> head = connection.read_request_head();
-  connection.socket().set_timeout(options.io_timeout_s);
+  connection.get_socket().set_timeout(options.io_timeout_s);
 
   ConnectionExchange exchange(connection, stop, free_body_bytes);
   Status result =
       head ? exchange.set_request(std::move(*head), allows_keep_alive) : reject_head(exchange, head.error());
   if (head && result) result = call_handler(handler, exchange);
   const bool is_reusable = exchange.finish(std::move(result));
-  if (options.on_exchange) options.on_exchange(exchange.request(), exchange.get_status(), get_monotonic_s() - start_s);
+  if (options.on_exchange)
+    options.on_exchange(exchange.get_request(), exchange.get_status(), get_monotonic_s() - start_s);
   return is_reusable;
 }
 

@@ -16,8 +16,8 @@ void Router::set_fallback(Handler handler) {
   fallback_ = std::make_shared<Handler>(std::move(handler));
 }
 
-Status Router::dispatch(Exchange& exchange) const {
-  const Request& request = exchange.request();
+Status Router::dispatch_request(Exchange& exchange) const {
+  const Request& request = exchange.get_request();
   std::shared_ptr<const Handler> handler;
   std::string allowed_methods;
   std::shared_lock lock(mutex_);
@@ -39,7 +39,7 @@ Status Router::dispatch(Exchange& exchange) const {
   Response response = make_problem_response(
       {ErrorCode::invalid_argument, fmt::format("method {} is not allowed on {}", request.method, request.path)}, 405);
   response.headers.add("Allow", allowed_methods);
-  return exchange.respond(response);
+  return exchange.send_response(response);
 }
 
 }  // namespace fta::http

@@ -35,7 +35,7 @@ class Exchange {
  public:
   virtual ~Exchange() = default;
 
-  virtual const Request& request() const = 0;
+  virtual const Request& get_request() const = 0;
 
   // Sends `100 Continue` if the client waits for it. The first read does this too; a response before then replaces it.
   virtual Status accept_body() = 0;
@@ -60,10 +60,10 @@ class Exchange {
   virtual bool has_begun_response() const = 0;
 
   // Sends a complete response.
-  Status respond(const Response& response);
+  Status send_response(const Response& response);
   template <class T>
   Status respond_json(const T& body, int status = 200) {
-    return respond(make_json_response(body, status));
+    return send_response(make_json_response(body, status));
   }
 
   // True if the client has closed the connection. Does not block.
@@ -90,7 +90,7 @@ class Router {
   // Handles the requests whose path matches no route. The default answers 404.
   void set_fallback(Handler handler);
 
-  Status dispatch(Exchange& exchange) const;
+  Status dispatch_request(Exchange& exchange) const;
 
  private:
   using HandlersByMethod = std::map<std::string, std::shared_ptr<const Handler>, std::less<>>;
@@ -121,7 +121,7 @@ class Server {
   static Result<std::unique_ptr<Server>> start(ServerOptions options, Handler handler);
   // `router` must outlive the server.
   static Result<std::unique_ptr<Server>> start(ServerOptions options, const Router& router) {
-    return start(std::move(options), [&router](Exchange& exchange) { return router.dispatch(exchange); });
+    return start(std::move(options), [&router](Exchange& exchange) { return router.dispatch_request(exchange); });
   }
 
   // Shuts down every connection and waits for the handlers to return.

@@ -47,7 +47,7 @@ TEST_F(ServerTest, RejectsOversizedHeads) {
 
 TEST_F(ServerTest, LimitsBodySize) {
   router.add_route("PUT", "/limited", [](Exchange& exchange) -> Status {
-    return exchange.respond({.body = FTA_TRY(exchange.read_body(3))});
+    return exchange.send_response({.body = FTA_TRY(exchange.read_body(3))});
   });
   const std::string start = "PUT /limited HTTP/1.1\r\n";
   EXPECT_THAT(send_raw_request(start + "Content-Length: 4\r\nExpect: 100-continue\r\n\r\n"),
@@ -63,7 +63,7 @@ TEST_F(ServerTest, LimitsTheTotalOfBufferedBodies) {
     const std::string body = FTA_TRY(exchange.read_body());
     is_holding = true;
     wait_until([&] { return !is_holding; });
-    return exchange.respond({});
+    return exchange.send_response({});
   });
   restart_server({.max_buffered_body_bytes = 1'000'000});
   const auto send_body = [&](const char* target, size_t size) {
@@ -159,7 +159,7 @@ TEST_F(ServerTest, ServesAndStopsWith1200Connections) {
 
 TEST_F(ServerTest, ClientDetectsAbortedResponses) {
   router.add_route("GET", "/abort", [](Exchange& exchange) -> Status {
-    const std::string_view mode = exchange.request().get_parameter("mode");
+    const std::string_view mode = exchange.get_request().get_parameter("mode");
     FTA_TRY(exchange.begin_response(200, {}, mode == "chunked" ? std::nullopt : std::optional<int64_t>(4)));
     FTA_TRY(exchange.write("ab"));
     if (mode == "long") return exchange.write("cde");
@@ -177,7 +177,7 @@ TEST_F(ServerTest, StreamsPartsAndFileRanges) {
   ASSERT_TRUE(remove_file(path) && file.write_at(0, bytes));
   const int64_t range_bytes = std::ssize(bytes) - 1;
   router.add_route("*", "/file", [&](Exchange& exchange) -> Status {
-    const bool is_chunked = exchange.request().query.contains("chunked");
+    const bool is_chunked = exchange.get_request().query.contains("chunked");
     FTA_TRY(exchange.begin_response(200, {}, is_chunked ? std::nullopt : std::optional(2 * range_bytes + 2)));
     FTA_TRY(exchange.write_file(file, 1, range_bytes));
     return exchange.write(std::array<std::string_view, 3>{"<", "", bytes});
@@ -193,7 +193,9 @@ TEST_F(ServerTest, StreamsPartsAndFileRanges) {
 TEST_F(ServerTest, HandlerDefectsBecomeErrorResponses) {
   router.add_route("GET", "/throw", [](Exchange&) -> Status { throw std::runtime_error("defect"); });
   router.add_route("GET", "/silent", [](Exchange&) { return Status(); });
-  router.add_route("GET", "/header", [](Exchange& exchange) { return exchange.respond({200, {{"A", "b\r\nC: d"}}}); });
+  router.add_route("GET", "/header", [](Exchange& exchange) {
+    return exchange.send_response({200, {{"A", "b\r\nC: d"}}});
+  });
   EXPECT_EQ(client.send({.url = get_url("/throw")}).value().status, 500);
   EXPECT_EQ(client.send({.url = get_url("/silent")}).value().status, 500);
   EXPECT_THAT(send_raw_request("GET /header HTTP/1.1\r\n\r\n"),
@@ -205,7 +207,7 @@ TEST_F(ServerTest, HandlerDetectsAClosedPeer) {
   router.add_route("GET", "/wait", [&](Exchange& exchange) {
     if (!exchange.is_peer_closed()) ++observed_state_count;
     if (wait_until([&] { return exchange.is_peer_closed(); })) ++observed_state_count;
-    return exchange.respond({});
+    return exchange.send_response({});
   });
   auto socket = connect_socket();
   ASSERT_TRUE(write_text(*socket, "GET /wait HTTP/1.1\r\n\r\n"));
@@ -217,7 +219,7 @@ TEST_F(ServerTest, HandlerDetectsAClosedPeer) {
 
 TEST_F(ServerTest, RoutesByLongestPathAndMethod) {
   const auto create_handler = [](const char* name) {
-    return [name](Exchange& exchange) { return exchange.respond({.body = name}); };
+    return [name](Exchange& exchange) { return exchange.send_response({.body = name}); };
   };
   const auto get_body = [&](const char* method, const char* path) {
     return client.send({.method = method, .url = get_url(path)}).value().body;

@@ -180,9 +180,9 @@ Status Socket::start_tls(const TlsContext& context, const std::string& expected_
   }
   const auto result =
       run_tls_call("TLS handshake with", [&] { return is_client ? SSL_connect(tls_) : SSL_accept(tls_); });
-  if (const long verdict = SSL_get_verify_result(tls_); verdict != X509_V_OK) {
+  if (const long verify_result = SSL_get_verify_result(tls_); verify_result != X509_V_OK) {
     return make_error(ErrorCode::unauthenticated, "verify the certificate of {}: {}", peer_name_,
-                      X509_verify_cert_error_string(verdict));
+                      X509_verify_cert_error_string(verify_result));
   }
   if (!result) return tl::unexpected(result.error());
   if (*result == 0) return make_failure("TLS handshake with", "connection closed");
@@ -262,10 +262,11 @@ Status Socket::write_file(const File& file, int64_t offset, int64_t size) {
     } else {
       sent_bytes = FTA_TRY(run_system_call(POLLOUT, "send a file to", [&] {
         off_t position = offset;
-        return sendfile(descriptor_, file.descriptor(), &position, end - offset);
+        return sendfile(descriptor_, file.get_descriptor(), &position, end - offset);
       }));
     }
-    if (sent_bytes == 0) return make_error(ErrorCode::io_error, "{} ends at {}, before {}", file.path(), offset, end);
+    if (sent_bytes == 0)
+      return make_error(ErrorCode::io_error, "{} ends at {}, before {}", file.get_path(), offset, end);
     offset += static_cast<int64_t>(sent_bytes);
   }
   return {};

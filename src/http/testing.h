@@ -46,7 +46,7 @@ class LoopbackTest : public testing::Test {
  protected:
   LoopbackTest() {
     router.add_route("*", "/echo", [](Exchange& exchange) -> Status {
-      return exchange.respond({.body = FTA_TRY(exchange.read_body())});
+      return exchange.send_response({.body = FTA_TRY(exchange.read_body())});
     });
     router.add_route("*", "/refuse", [](Exchange&) -> Status { return make_error(ErrorCode::buffer_full, "full"); });
     restart_server({});

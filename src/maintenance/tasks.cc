@@ -55,7 +55,7 @@ Result<catalog::ItemCount> run_step(catalog::Catalog& catalog, const Task& task,
 }  // namespace
 
 MaintenanceTasks::MaintenanceTasks(catalog::Membership& membership, const Settings& settings, catalog::Term term) {
-  catalog::Catalog& catalog = membership.catalog();
+  catalog::Catalog& catalog = membership.get_catalog();
   for (const Task& task : kTasks) {
     threads_.push_back(start_task(get_name(task.function), task.interval_s,
                                   [&catalog, task, term] { return run_step(catalog, task, term); }));

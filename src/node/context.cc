@@ -7,8 +7,8 @@ void NodeContext::add_route(std::string method, std::string path, auth::Permissi
   router.add_route(std::move(method), std::move(path),
                    [&tokens = tokens, permission, handler = std::move(handler)](http::Exchange& exchange) -> Status {
                      const auto principal =
-                         FTA_TRY(tokens.authenticate(exchange.request().headers.get("Authorization")));
-                     FTA_TRY(principal->require(permission));
+                         FTA_TRY(tokens.authenticate_bearer(exchange.get_request().headers.get("Authorization")));
+                     FTA_TRY(principal->require_permission(permission));
                      return handler(exchange, *principal);
                    });
 }

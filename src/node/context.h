@@ -23,11 +23,11 @@ struct NodeContext {
   const auth::TokenAuthority& tokens;
   prometheus::Registry& metrics;
 
-  catalog::Catalog& catalog() const { return membership.catalog(); }
+  catalog::Catalog& get_catalog() const { return membership.get_catalog(); }
 
   // Verifies the request's bearer token.
-  Result<std::shared_ptr<const auth::Principal>> authenticate(const http::Request& request) const {
-    return tokens.authenticate(request.headers.get("Authorization"));
+  Result<std::shared_ptr<const auth::Principal>> authenticate_request(const http::Request& request) const {
+    return tokens.authenticate_bearer(request.headers.get("Authorization"));
   }
 
   // Adds a route (see Router::add_route) that requires `permission` on "/".

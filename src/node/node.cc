@@ -44,7 +44,7 @@ double read_peak_resident_bytes() {
 void add_monitoring_routes(const NodeContext& context) {
   for (const char* method : {"GET", "HEAD"}) {
     context.router.add_route(method, "/healthz", [](http::Exchange& exchange) {
-      return exchange.respond({200, {{"Content-Type", "text/plain"}}, "ok\n"});
+      return exchange.send_response({200, {{"Content-Type", "text/plain"}}, "ok\n"});
     });
   }
   prometheus::Gauge& peak_memory = prometheus::BuildGauge()
@@ -55,9 +55,9 @@ void add_monitoring_routes(const NodeContext& context) {
   context.add_route("GET", "/metrics", auth::Permission::authenticated,
                     [&metrics = context.metrics, &peak_memory](http::Exchange& exchange, const auth::Principal&) {
                       peak_memory.Set(read_peak_resident_bytes());
-                      return exchange.respond({200,
-                                               {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
-                                               prometheus::TextSerializer().Serialize(metrics.Collect())});
+                      return exchange.send_response({200,
+                                                     {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
+                                                     prometheus::TextSerializer().Serialize(metrics.Collect())});
                     });
 }
 
@@ -75,7 +75,7 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
   node->membership_ = FTA_TRY(catalog::Membership::join(node->config_, node->node_config_));
   node->context_.emplace(NodeContext{node->config_, node->node_config_, *node->membership_, node->router_,
                                      node->client_, *node->tokens_, node->metrics_});
-  add_monitoring_routes(node->context());
+  add_monitoring_routes(node->get_context());
   return node;
 }
 

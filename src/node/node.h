@@ -10,7 +10,7 @@ class Node {
   // Joins the cluster and adds the routes /healthz and /metrics.
   static Result<std::unique_ptr<Node>> join(ClusterConfig config, const NodeConfig& node_config);
 
-  NodeContext& context() { return *context_; }
+  NodeContext& get_context() { return *context_; }
 
   // Starts to listen. Destroy the server before the roles whose handlers it calls.
   Result<std::unique_ptr<http::Server>> start_server();

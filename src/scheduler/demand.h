@@ -21,7 +21,7 @@ struct Demand {
   // The wait so far, as a fraction of what its class should wait at most. Zero: a running mount that is surplus.
   double priority = 0;
   double remaining_s = std::numeric_limits<double>::infinity();  // Until the mount would end by itself.
-  int64_t landing_bytes = 0;                                     // The buffer space that a read needs soon.
+  int64_t recall_bytes = 0;                                      // The buffer space that a read needs soon.
 };
 
 // Weighted fair share between claimants: users, pools and repack.

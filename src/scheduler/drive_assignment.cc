@@ -31,16 +31,18 @@ class DriveAssigner {
                                [&](const DriveInfo* drive) { return get_unload_cost_s(state, *drive); });
     }
     const BufferState& buffer = state.buffer;
-    room_bytes_ = {buffer.recall_available_bytes,
-                   std::min<int64_t>(buffer.repack_available_bytes,
-                                     state.tuning.repack_buffer_share * buffer.capacity_bytes - buffer.repack_bytes)};
+    available_bytes_ = {
+        buffer.recall_available_bytes,
+        std::min<int64_t>(buffer.repack_available_bytes,
+                          state.tuning.repack_buffer_share * buffer.capacity_bytes - buffer.repack_bytes)};
   }
 
-  Assignment assign(const std::vector<Demand>& demands) && {
+  Assignment assign_drives(const std::vector<Demand>& demands) && {
     for (const Demand& demand : rank_new_demands(demands)) {
       if (demand.tape != nullptr && served_tapes_.contains(demand.tape)) continue;
       // A class with no running read may start one, since list_read_demands has seen room for one file.
-      if (demand.kind == MountKind::read && has_read_[demand.is_repack] && room_bytes_[demand.is_repack] <= 0) continue;
+      if (demand.kind == MountKind::read && has_read_[demand.is_repack] && available_bytes_[demand.is_repack] <= 0)
+        continue;
       if (demand.kind == MountKind::write) {
         assign_write(demand);
       } else if (!try_mount(demand, *demand.tape)) {
@@ -82,7 +84,7 @@ class DriveAssigner {
   void record_mount(const Demand& demand, const TapeState& tape) {
     if (demand.is_running && demand.kind != MountKind::read) return;  // Reads of its tape remain unserved.
     if (!served_tapes_.insert(&tape).second || demand.kind != MountKind::read) return;
-    room_bytes_[demand.is_repack] -= demand.landing_bytes;
+    available_bytes_[demand.is_repack] -= demand.recall_bytes;
     has_read_[demand.is_repack] = true;
   }
 
@@ -127,7 +129,7 @@ class DriveAssigner {
   Assignment assignment_;
   std::unordered_set<const TapeState*> served_tapes_;
   std::map<std::pair<PoolId, bool>, std::vector<const TapeState*>> write_tapes_;
-  std::array<int64_t, 2> room_bytes_{};  // Indexed by is_repack, like has_read_.
+  std::array<int64_t, 2> available_bytes_{};  // Indexed by is_repack, like has_read_.
   std::array<bool, 2> has_read_{};
 };
 
@@ -189,7 +191,7 @@ bool should_interrupt(const ClusterState& state, const Demand& demand, bool has_
 }  // namespace
 
 Assignment assign_drives(const ClusterState& state, const std::vector<Demand>& demands) {
-  return DriveAssigner(state).assign(demands);
+  return DriveAssigner(state).assign_drives(demands);
 }
 
 std::vector<MountId> select_preemptions(const ClusterState& state, const std::vector<Demand>& demands,

@@ -50,13 +50,13 @@ std::vector<std::string> Leader::get_alarms() const {
 Status Leader::run_tick() {
   double started_at_s = get_monotonic_s();
   catalog::SchedulerView view =
-      FTA_TRY(membership_.catalog().call(catalog::GetSchedulerView{.term = term_, .last_tick = last_tick_}));
+      FTA_TRY(membership_.get_catalog().call(catalog::GetSchedulerView{.term = term_, .last_tick = last_tick_}));
   last_tick_ = view.tick;
   record_step("view", started_at_s);
 
   state_.apply_view(std::move(view));
   state_.buffer = sum_buffer_reports(membership_.get_nodes()->nodes);
-  catalog::ApplyDecisions decisions = policy_.decide(state_);
+  catalog::ApplyDecisions decisions = policy_.decide_mounts(state_);
   decisions.term = term_;
   record_step("decide", started_at_s);
   {
@@ -69,7 +69,7 @@ Status Leader::run_tick() {
   std::string request = has_orders ? "" : format_json(decisions);
   if (!has_orders && request == applied_request_) return start_reroutes();
   applied_request_.clear();
-  FTA_TRY(membership_.catalog().call(decisions, kDecisionLifetimeS));
+  FTA_TRY(membership_.get_catalog().call(decisions, kDecisionLifetimeS));
   applied_request_ = std::move(request);
   record_step("apply", started_at_s);
   record_orders(decisions);
@@ -88,7 +88,7 @@ Status Leader::start_reroutes() {
     const double deadline_s = get_monotonic_s() + kDecisionLifetimeS;
     for (const TapeId tape_id : tape_ids) {
       if (get_monotonic_s() > deadline_s) break;
-      FTA_TRY(membership_.catalog().call(catalog::RerouteRecalls{term_, tape_id}, kDecisionLifetimeS));
+      FTA_TRY(membership_.get_catalog().call(catalog::RerouteRecalls{term_, tape_id}, kDecisionLifetimeS));
     }
     return {};
   });

@@ -4,7 +4,7 @@
 
 namespace fta::scheduler {
 
-void LeaseMonitor::observe(const catalog::NodeList& list, double now_s) {
+void LeaseMonitor::observe_heartbeats(const catalog::NodeList& list, double now_s) {
   if (now_s - observed_at_s_ > timeout_s_ / 3) observations_.clear();
   observed_at_s_ = now_s;
   for (const catalog::NodeInfo& node : list.nodes) {
@@ -15,14 +15,14 @@ void LeaseMonitor::observe(const catalog::NodeList& list, double now_s) {
   }
 }
 
-bool LeaseMonitor::has_lapsed(const catalog::NodeInfo& node) const {
+bool LeaseMonitor::is_lease_expired(const catalog::NodeInfo& node) const {
   const auto entry = observations_.find(node.node_id);
   return entry != observations_.end() && observed_at_s_ - entry->second.changed_at_s >= timeout_s_;
 }
 
 bool LeaseMonitor::is_leader_lost(const catalog::NodeList& list) const {
   const auto leader = std::ranges::find(list.nodes, list.leader_incarnation, &catalog::NodeInfo::incarnation);
-  return leader == list.nodes.end() || has_lapsed(*leader);
+  return leader == list.nodes.end() || is_lease_expired(*leader);
 }
 
 }  // namespace fta::scheduler

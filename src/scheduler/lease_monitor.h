@@ -15,12 +15,12 @@ class LeaseMonitor {
   explicit LeaseMonitor(double lease_timeout_s) : timeout_s_(lease_timeout_s) {}
 
   // `now_s` is the observer's monotonic time after ListNodes returned `list`.
-  void observe(const catalog::NodeList& list, double now_s);
+  void observe_heartbeats(const catalog::NodeList& list, double now_s);
 
   // Call it when ListNodes fails.
   void reset() { observations_.clear(); }
 
-  bool has_lapsed(const catalog::NodeInfo& node) const;
+  bool is_lease_expired(const catalog::NodeInfo& node) const;
 
   // True if there is no leader, its process has been replaced, or its lease has lapsed.
   bool is_leader_lost(const catalog::NodeList& list) const;

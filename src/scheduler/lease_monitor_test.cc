@@ -7,8 +7,8 @@ namespace {
 
 class LeaseMonitorTest : public testing::Test {
  protected:
-  void observe_for(double duration_s) {
-    for (const double end_s = now_s + duration_s; now_s < end_s;) monitor.observe(list, now_s += 0.125);
+  void observe_heartbeats_for(double duration_s) {
+    for (const double end_s = now_s + duration_s; now_s < end_s;) monitor.observe_heartbeats(list, now_s += 0.125);
   }
 
   LeaseMonitor monitor{3};
@@ -17,33 +17,33 @@ class LeaseMonitorTest : public testing::Test {
 };
 
 TEST_F(LeaseMonitorTest, LapsesAFullTimeoutAfterTheLastHeartbeat) {
-  observe_for(2.5);
+  observe_heartbeats_for(2.5);
   ++list.nodes[0].heartbeat_count;
-  observe_for(3);
+  observe_heartbeats_for(3);
   EXPECT_FALSE(monitor.is_leader_lost(list));
-  observe_for(0.125);
+  observe_heartbeats_for(0.125);
   EXPECT_TRUE(monitor.is_leader_lost(list));
 }
 
 TEST_F(LeaseMonitorTest, RestartsTheTimeoutAfterAGapBetweenObservations) {
-  observe_for(2.5);
+  observe_heartbeats_for(2.5);
   now_s += 60;
-  observe_for(3);
-  EXPECT_FALSE(monitor.has_lapsed(list.nodes[0]));
-  observe_for(0.125);
-  EXPECT_TRUE(monitor.has_lapsed(list.nodes[0]));
+  observe_heartbeats_for(3);
+  EXPECT_FALSE(monitor.is_lease_expired(list.nodes[0]));
+  observe_heartbeats_for(0.125);
+  EXPECT_TRUE(monitor.is_lease_expired(list.nodes[0]));
 }
 
 TEST_F(LeaseMonitorTest, RestartsTheTimeoutAfterAFailedCall) {
-  observe_for(2.5);
+  observe_heartbeats_for(2.5);
   monitor.reset();
-  observe_for(2.5);
-  EXPECT_FALSE(monitor.has_lapsed(list.nodes[0]));
+  observe_heartbeats_for(2.5);
+  EXPECT_FALSE(monitor.is_lease_expired(list.nodes[0]));
 }
 
 TEST_F(LeaseMonitorTest, LosesAReplacedOrMissingLeaderAtOnce) {
   list.nodes[0].incarnation = Incarnation{8};
-  observe_for(0.125);
+  observe_heartbeats_for(0.125);
   EXPECT_TRUE(monitor.is_leader_lost(list));
   list.leader_incarnation = {};
   EXPECT_TRUE(monitor.is_leader_lost(list));

@@ -60,7 +60,7 @@ std::vector<TapeId> select_expedited_tapes(const ClusterState& state, const std:
 }
 
 // Stops the reads that only blocked users need, and the writes that would make a tape too long to repack in time.
-void stop_harmful_mounts(const ClusterState& state, const ReclaimPlan& plan, catalog::ApplyDecisions& decisions) {
+void stop_obsolete_mounts(const ClusterState& state, const ReclaimPlan& plan, catalog::ApplyDecisions& decisions) {
   const auto is_blocked = [&](const QueueSummary& queue) {
     return std::ranges::binary_search(*decisions.blocked_users, queue.user);
   };
@@ -80,7 +80,7 @@ void stop_harmful_mounts(const ClusterState& state, const ReclaimPlan& plan, cat
 
 }  // namespace
 
-catalog::ApplyDecisions Policy::decide(const ClusterState& state) {
+catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
   catalog::ApplyDecisions decisions;
   if (!planned_at_s_ || std::abs(state.now_s - *planned_at_s_) >= state.model.cycle_s / 20) {
     planned_at_s_ = state.now_s;
@@ -111,7 +111,7 @@ catalog::ApplyDecisions Policy::decide(const ClusterState& state) {
   if (is_adaptive) decisions.stopped_mount_ids = select_preemptions(state, demands, assignment);
   if (state.tuning.should_expedite_reads) decisions.expedited_tape_ids = select_expedited_tapes(state, demands);
   decisions.library_costs = compute_library_costs(state, assignment);
-  stop_harmful_mounts(state, plan_, decisions);
+  stop_obsolete_mounts(state, plan_, decisions);
   unload_tapes(state, assignment, decisions);
   reroute_recalls(state, assignment, decisions);
   return decisions;

@@ -10,7 +10,7 @@ namespace fta::scheduler {
 class Policy {
  public:
   // The result has no term. It assumes nothing about whether earlier decisions took effect.
-  catalog::ApplyDecisions decide(const ClusterState& state);
+  catalog::ApplyDecisions decide_mounts(const ClusterState& state);
 
   const std::vector<std::string>& get_alarms() const { return plan_.alarms; }
 

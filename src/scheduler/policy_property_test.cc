@@ -58,7 +58,7 @@ RC_GTEST_PROP(PolicyProperty, OrdersOnlyPossibleMounts, ()) {
   randomize_cluster(cluster);
   std::set<DriveId> drive_ids;
   std::set<TapeId> tape_ids;
-  for (const catalog::MountDecision& mount : cluster.decide().mounts) {
+  for (const catalog::MountDecision& mount : cluster.decide_mounts().mounts) {
     const DriveInfo& drive = cluster.view.drives.at(mount.drive_id.value - 1);
     const catalog::TapeInfo& tape = cluster.view.tapes.at(mount.tape_id.value - 1);
     RC_ASSERT(drive_ids.insert(mount.drive_id).second && tape_ids.insert(mount.tape_id).second);
@@ -80,7 +80,7 @@ RC_GTEST_PROP(PolicyProperty, LeavesNoDriveIdleWhileItCouldServeARecall, ()) {
     idle_counts[drive.library_id] += drive.is_usable && !drive.mount;
     if (drive.mount || !drive.is_usable) held_tape_ids.insert(drive.loaded_tape_id);
   }
-  for (const catalog::MountDecision& mount : cluster.decide().mounts) {
+  for (const catalog::MountDecision& mount : cluster.decide_mounts().mounts) {
     const DriveInfo& drive = cluster.view.drives.at(mount.drive_id.value - 1);
     idle_counts[drive.library_id] -= drive.is_usable;
     held_tape_ids.insert(mount.tape_id);
@@ -114,8 +114,8 @@ RC_GTEST_PROP(PolicyProperty, IncrementalViewsEqualASnapshot, ()) {
   state.buffer = before.buffer;
   std::set<TapeId> actual_ids;
   std::set<TapeId> expected_ids;
-  for (const auto& mount : Policy().decide(state).mounts) actual_ids.insert(mount.tape_id);
-  for (const auto& mount : after.decide().mounts) expected_ids.insert(mount.tape_id);
+  for (const auto& mount : Policy().decide_mounts(state).mounts) actual_ids.insert(mount.tape_id);
+  for (const auto& mount : after.decide_mounts().mounts) expected_ids.insert(mount.tape_id);
   RC_ASSERT(bool{actual_ids == expected_ids});
 }
 

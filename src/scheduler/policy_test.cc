@@ -35,7 +35,7 @@ TEST_F(PolicyTest, SizesWriteMountsFromTheIngestRate) {
     held.byte_count += kDriveSecondBytes;
     state.apply_view(view);
   }
-  EXPECT_NEAR(Policy().decide(state).mounts.size(), 20, 1);
+  EXPECT_NEAR(Policy().decide_mounts(state).mounts.size(), 20, 1);
 }
 
 TEST_F(PolicyTest, SizesWriteMountsFromTheObservedDriveRate) {
@@ -55,7 +55,7 @@ TEST_F(PolicyTest, SizesWriteMountsFromTheObservedDriveRate) {
       tape.end_position += tick % 40 == 0 ? kDriveSecondBytes : 0;
       state.apply_view(view);
     }
-    return 1 + Policy().decide(state).mounts.size();
+    return 1 + Policy().decide_mounts(state).mounts.size();
   };
   EXPECT_NEAR(count_mounts(catalog::DriveActivity::idle), 11, 1);
   EXPECT_NEAR(count_mounts(catalog::DriveActivity::wait_for_data), 40, 2);
@@ -83,7 +83,7 @@ TEST_F(PolicyTest, PrefersLoadedThenPartlyWrittenTapesWithRoom) {
   const TapeId loaded_id = view.drives[1].loaded_tape_id = add_written_tape(0.1).tape_id;
   add_queue(QueueKind::archive, 1, "", 100);
   EXPECT_THAT(decide_tapes(MountKind::write), ElementsAre(loaded_id, partial_id, testing::Le(scratch_id)));
-  EXPECT_EQ(decide().mounts.front().drive_id, view.drives[1].drive_id);
+  EXPECT_EQ(decide_mounts().mounts.front().drive_id, view.drives[1].drive_id);
 }
 
 TEST_F(PolicyTest, KeepsTheSpareTapeForRepack) {
@@ -91,10 +91,10 @@ TEST_F(PolicyTest, KeepsTheSpareTapeForRepack) {
   add_written_tape();
   add_scratch_tapes(1);
   add_queue(QueueKind::archive, 1, "", 5);
-  EXPECT_THAT(decide().mounts, IsEmpty());
+  EXPECT_THAT(decide_mounts().mounts, IsEmpty());
   EXPECT_THAT(alarms, Contains(HasSubstr("no scratch tape")));
   add_queue(QueueKind::repack_archive, 1, "", 5);
-  EXPECT_THAT(decide().mounts, ElementsAre(testing::Field(&catalog::MountDecision::is_repack, true)));
+  EXPECT_THAT(decide_mounts().mounts, ElementsAre(testing::Field(&catalog::MountDecision::is_repack, true)));
 }
 
 TEST_F(PolicyTest, ServesANewSmallRequestBeforeAnOldCampaign) {
@@ -118,11 +118,11 @@ TEST_F(PolicyTest, PreemptsOneLongMountAfterItsQuantum) {
   add_mount(0, MountKind::read, add_recalls("a", 50), 0.1);
   add_mount(1, MountKind::read, add_recalls("a", 50), 0.1);
   add_recalls("b", 1, 10);
-  EXPECT_THAT(decide().stopped_mount_ids, IsEmpty());
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, IsEmpty());
   view.now_s += 20;
-  EXPECT_THAT(decide().stopped_mount_ids, SizeIs(1));
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, SizeIs(1));
   view.drives[0].mount->should_stop = true;
-  EXPECT_THAT(decide().stopped_mount_ids, IsEmpty());
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, IsEmpty());
 }
 
 TEST_F(PolicyTest, InterruptsAWriteForAReadOfItsTape) {
@@ -131,25 +131,25 @@ TEST_F(PolicyTest, InterruptsAWriteForAReadOfItsTape) {
   const MountId mount_id = add_mount(0, MountKind::write, tape_id, 60);
   add_queue(QueueKind::archive, 1, "", 1);
   add_queue(QueueKind::recall, tape_id.value, "a", 1);
-  EXPECT_THAT(decide().stopped_mount_ids, ElementsAre(mount_id));
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, ElementsAre(mount_id));
 }
 
 TEST_F(PolicyTest, ExpeditesASmallRequestOnATapeWithALongQueue) {
   add_drives(1);
   const TapeId tape_id = add_recalls("a", 40);
   add_mount(0, MountKind::read, tape_id, 1);
-  EXPECT_THAT(decide().expedited_tape_ids, IsEmpty());
+  EXPECT_THAT(decide_mounts().expedited_tape_ids, IsEmpty());
   add_queue(QueueKind::recall, tape_id.value, "b", 1);
-  EXPECT_THAT(decide().expedited_tape_ids, ElementsAre(tape_id));
+  EXPECT_THAT(decide_mounts().expedited_tape_ids, ElementsAre(tape_id));
 }
 
 TEST_F(PolicyTest, MountsNothingThatCannotLand) {
   add_drives(4);
   for (int index = 0; index < 4; ++index) add_recalls("a", 1);
   buffer.max_recall_file_bytes = buffer.recall_available_bytes = 2 * kDriveSecondBytes;
-  EXPECT_THAT(decide().mounts, SizeIs(2));
+  EXPECT_THAT(decide_mounts().mounts, SizeIs(2));
   buffer.max_recall_file_bytes = kDriveSecondBytes - 1;
-  EXPECT_THAT(decide().mounts, IsEmpty());
+  EXPECT_THAT(decide_mounts().mounts, IsEmpty());
 }
 
 TEST_F(PolicyTest, BlocksAUserWhosePinsFillTheShareWhileOthersWait) {
@@ -157,10 +157,10 @@ TEST_F(PolicyTest, BlocksAUserWhosePinsFillTheShareWhileOthersWait) {
   const MountId mount_id = add_mount(0, MountKind::read, add_recalls("a", 50), 1);
   add_queue(QueueKind::pin, 0, "a", 1).byte_count = 0.8 * buffer.recall_limit_bytes;
   buffer.recall_available_bytes = 0.2 * buffer.recall_limit_bytes;
-  EXPECT_THAT(*decide().blocked_users, IsEmpty());
+  EXPECT_THAT(*decide_mounts().blocked_users, IsEmpty());
   const TapeId tape_id = add_recalls("b", 1);
-  EXPECT_THAT(*decide().blocked_users, ElementsAre("a"));
-  EXPECT_THAT(decide().stopped_mount_ids, ElementsAre(mount_id));
+  EXPECT_THAT(*decide_mounts().blocked_users, ElementsAre("a"));
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, ElementsAre(mount_id));
   EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(tape_id));
 }
 
@@ -172,10 +172,10 @@ TEST_F(PolicyTest, ReroutesRecallsOfUnusableTapesAndLibraries) {
   view.tapes.back().is_disabled = true;
   const TapeId failed_id = add_recalls("a", 1);
   view.tapes.back().retry_at_s = view.now_s + 5;
-  const TapeId stranded_id = add_recalls("a", 1, 0, 2);
-  const catalog::ApplyDecisions decisions = decide();
+  const TapeId unreachable_id = add_recalls("a", 1, 0, 2);
+  const catalog::ApplyDecisions decisions = decide_mounts();
   EXPECT_THAT(decisions.mounts, IsEmpty());
-  EXPECT_THAT(decisions.rerouted_tape_ids, ElementsAre(disabled_id, failed_id, stranded_id));
+  EXPECT_THAT(decisions.rerouted_tape_ids, ElementsAre(disabled_id, failed_id, unreachable_id));
   EXPECT_GE(decisions.library_costs.at(1).read_cost, 1000);
 }
 
@@ -188,7 +188,7 @@ TEST_F(PolicyTest, MovesATapeOutOfAFailedOrDownDrive) {
   EXPECT_THAT(decide_tapes(MountKind::unload), ElementsAre(tape_id));
   view.drives[0].is_usable = true;
   view.drives[0].loaded_tape_id = {};
-  EXPECT_EQ(decide().mounts.at(0).drive_id, view.drives[1].drive_id);
+  EXPECT_EQ(decide_mounts().mounts.at(0).drive_id, view.drives[1].drive_id);
 }
 
 TEST_F(PolicyTest, RepacksTwinsTogetherInTimeForTheDeadline) {
@@ -198,12 +198,12 @@ TEST_F(PolicyTest, RepacksTwinsTogetherInTimeForTheDeadline) {
     delete_bytes(add_written_tape(1, library), 0.01, 100);
     add_scratch_tapes(10, library);
   }
-  EXPECT_THAT(decide().repack_tape_ids, IsEmpty());
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
   view.now_s += 650;
-  EXPECT_THAT(decide().repack_tape_ids, UnorderedElementsAre(TapeId{1}, TapeId{12}));
+  EXPECT_THAT(decide_mounts().repack_tape_ids, UnorderedElementsAre(TapeId{1}, TapeId{12}));
   EXPECT_THAT(alarms, IsEmpty());
   view.now_s += 100;
-  decide();
+  decide_mounts();
   EXPECT_THAT(alarms, Contains(HasSubstr("reclaim_deadline_s is at risk for 2 tapes")));
 }
 
@@ -212,18 +212,18 @@ TEST_F(PolicyTest, RepacksEarlyWhenMostlyDeadOrShortOfScratch) {
   catalog::TapeInfo& tape = add_written_tape();
   delete_bytes(tape, 0.3, 100);
   add_scratch_tapes(2);
-  EXPECT_THAT(decide().repack_tape_ids, ElementsAre(tape.tape_id));
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
   add_scratch_tapes(10);
-  EXPECT_THAT(decide().repack_tape_ids, IsEmpty());
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
   std::swap(tape.live_bytes, tape.dead_bytes);
-  EXPECT_THAT(decide().repack_tape_ids, ElementsAre(tape.tape_id));
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
 }
 
 TEST_F(PolicyTest, StartsNoMoreRepacksThanTheFreeSpaceHolds) {
   add_drives(16);
   for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);
   add_scratch_tapes(1);
-  EXPECT_THAT(decide().repack_tape_ids, SizeIs(1));
+  EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(1));
 }
 
 TEST_F(PolicyTest, DoesNotCountTheTapesOfIngestMountsAsRepackSpace) {
@@ -231,7 +231,7 @@ TEST_F(PolicyTest, DoesNotCountTheTapesOfIngestMountsAsRepackSpace) {
   for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);
   add_scratch_tapes(1);
   for (size_t index = 0; index < 2; ++index) add_mount(index, MountKind::write, add_scratch_tapes(1).tape_id, 1);
-  EXPECT_THAT(decide().repack_tape_ids, SizeIs(1));
+  EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(1));
 }
 
 TEST_F(PolicyTest, CountsFramingAsRepackSpace) {
@@ -242,7 +242,7 @@ TEST_F(PolicyTest, CountsFramingAsRepackSpace) {
     delete_bytes(tape, 0.2, settings.reclaim_deadline_s);
   }
   add_scratch_tapes(3);
-  EXPECT_THAT(decide().repack_tape_ids, SizeIs(2));
+  EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(2));
 }
 
 TEST_F(PolicyTest, StartsNoIngestMountOnTheSpaceOfNewRepacks) {
@@ -250,7 +250,7 @@ TEST_F(PolicyTest, StartsNoIngestMountOnTheSpaceOfNewRepacks) {
   for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);
   add_scratch_tapes(4);
   add_queue(QueueKind::archive, 1, "", 500);
-  EXPECT_THAT(decide().repack_tape_ids, SizeIs(4));
+  EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(4));
   EXPECT_THAT(decide_tapes(MountKind::write), IsEmpty());
 }
 
@@ -258,9 +258,9 @@ TEST_F(PolicyTest, StopsAWriteBeforeItsTapeIsTooLongToRepack) {
   add_drives(1);
   add_scratch_tapes(10);
   const MountId mount_id = add_mount(0, MountKind::write, add_written_tape(0.8).tape_id, 40);
-  EXPECT_THAT(decide().stopped_mount_ids, IsEmpty());
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, IsEmpty());
   settings.reclaim_deadline_s = 60;
-  EXPECT_THAT(decide().stopped_mount_ids, ElementsAre(mount_id));
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, ElementsAre(mount_id));
 }
 
 TEST_F(PolicyTest, ErasesReclaimedTapesAndTails) {
@@ -280,12 +280,12 @@ TEST_F(PolicyTest, ErasesReclaimedTapesAndTails) {
 TEST_F(PolicyTest, VerifiesAfterTheIntervalAndYieldsToUsers) {
   add_drives(1);
   const TapeId tape_id = add_written_tape().tape_id;
-  EXPECT_THAT(decide().mounts, IsEmpty());
+  EXPECT_THAT(decide_mounts().mounts, IsEmpty());
   view.now_s += settings.tape_verify_interval_s;
   EXPECT_THAT(decide_tapes(MountKind::verify), ElementsAre(tape_id));
   const MountId mount_id = add_mount(0, MountKind::verify, tape_id, 10);
   add_recalls("a", 50);
-  EXPECT_THAT(decide().stopped_mount_ids, ElementsAre(mount_id));
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, ElementsAre(mount_id));
 }
 
 TEST_F(PolicyTest, BaselinesFollowTheirRules) {

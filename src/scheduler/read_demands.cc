@@ -26,8 +26,8 @@ Demand make_read_demand(const ClusterState& state, const TapeState& tape, const 
   Demand demand{.is_repack = queue.user.empty(), .tape = &tape, .queue = &queue};
   const int64_t mean_file_bytes = queue.byte_count / queue.job_count;
   demand.is_running = tape.has_mount() && tape.drive->mount->kind == MountKind::read;
-  const int64_t lead_bytes = state.tuning.landing_cycles * model.cycle_s * model.timings.drive_rate_bytes_per_s;
-  demand.landing_bytes = std::clamp(lead_bytes, mean_file_bytes, queue.byte_count);
+  const int64_t lead_bytes = state.tuning.recall_space_cycles * model.cycle_s * model.timings.drive_rate_bytes_per_s;
+  demand.recall_bytes = std::clamp(lead_bytes, mean_file_bytes, queue.byte_count);
   const bool is_loaded = tape.drive != nullptr && tape.drive->loaded_tape_id == tape.tape_id;
   demand.remaining_s = is_loaded ? 0 : model.timings.mount_s;
   int64_t max_position = 0;
@@ -70,9 +70,9 @@ std::vector<Demand> list_read_demands(const ClusterState& state, const std::vect
     const TapeState* tape = state.find_tape(tape_id);
     if (tape == nullptr || !state.is_mountable(*tape)) continue;
     for (const QueueSummary& queue : queues) {
-      const int64_t room_bytes =
+      const int64_t available_bytes =
           queue.user.empty() ? state.buffer.max_repack_file_bytes : state.buffer.max_recall_file_bytes;
-      if (queue.byte_count / queue.job_count > room_bytes || std::ranges::binary_search(blocked_users, queue.user))
+      if (queue.byte_count / queue.job_count > available_bytes || std::ranges::binary_search(blocked_users, queue.user))
         continue;
       demands.push_back(make_read_demand(state, *tape, queue, queues));
     }

@@ -122,10 +122,10 @@ class RepackStarter {
   void try_start(const TapeState& tape, double drive_multiple) {
     PoolSpace& space = spaces_.at(tape.pool_id);
     if (tape.is_repacking || tape.is_disabled || !needs_repack(tape) || started_ids_.contains(tape.tape_id)) return;
-    const bool is_twin =
+    const bool is_other_copy =
         last_tape_ != nullptr && last_tape_->pool_id != tape.pool_id && last_tape_->live_bytes == tape.live_bytes;
     const int drive_count = state_.count_usable_drives(state_.pools.at(tape.pool_id));
-    if (!is_twin && space.repacking_count >= drive_multiple * drive_count) return;
+    if (!is_other_copy && space.repacking_count >= drive_multiple * drive_count) return;
     // Repacks that together outgrow the free space would all stall unfinished, for good. The margin is for
     // the unused ends of the target tapes.
     const int64_t own_free_bytes = get_repack_target_bytes(tape);
@@ -147,7 +147,7 @@ class RepackStarter {
   const TapeState* last_tape_ = nullptr;
 };
 
-bool is_short_of_scratch(const PoolSpace& space) { return space.scratch_count <= 2 * space.spare_count; }
+bool is_low_on_scratch(const PoolSpace& space) { return space.scratch_count <= 2 * space.spare_count; }
 
 void start_early_repacks(const ClusterState& state, std::vector<ReclaimTask> tasks, const ReclaimPlan& plan,
                          RepackStarter& starter) {
@@ -159,8 +159,7 @@ void start_early_repacks(const ClusterState& state, std::vector<ReclaimTask> tas
     if (state.get_age_s(tape.oldest_delete_at_s.value_or(state.now_s)) < state.model.cycle_s) continue;
     const LibraryState& library = state.libraries.at(tape.library_id);
     const double min_dead_ratio = plan.exhausted_pool_ids.contains(tape.pool_id) ? 0.01 : kShortageDeadRatio;
-    if (is_short_of_scratch(starter.get_space(tape.pool_id)) && tape.is_full &&
-        get_dead_ratio(tape) >= min_dead_ratio) {
+    if (is_low_on_scratch(starter.get_space(tape.pool_id)) && tape.is_full && get_dead_ratio(tape) >= min_dead_ratio) {
       starter.try_start(tape, 0.25);
     } else if (get_dead_ratio(tape) >= kMostlyDeadRatio && 2 * library.idle_drive_count >= library.usable_drive_count) {
       starter.try_start(tape, 0.1);
@@ -254,7 +253,7 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     // Work that is on schedule yields to users; it overtakes them as it falls behind.
     double priority = std::pow(std::max(task.priority, is_late ? 1.0 : 0.0), 2) * state.tuning.repack_priority_factor;
     if (tape.is_repacking) {
-      const bool is_needed_now = tape.intact_length || is_short_of_scratch(starter.get_space(tape.pool_id));
+      const bool is_needed_now = tape.intact_length || is_low_on_scratch(starter.get_space(tape.pool_id));
       priority = std::max(priority, is_needed_now ? kShortagePriority : 0);
       plan.max_priority = std::max(plan.max_priority, priority);
     }

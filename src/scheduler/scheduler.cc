@@ -21,27 +21,28 @@ Scheduler::Scheduler(const node::NodeContext& context)
 Scheduler::~Scheduler() { membership_.set_reporter(nullptr); }
 
 void Scheduler::watch_nodes() {
-  const Result<catalog::NodeList> list = membership_.catalog().call(catalog::ListNodes{}, settings_.lease_timeout_s);
+  const Result<catalog::NodeList> list =
+      membership_.get_catalog().call(catalog::ListNodes{}, settings_.lease_timeout_s);
   if (!list) {
     monitor_.reset();
     spdlog::warn("leases are suspended, because the nodes cannot be listed: {}", list.error().message);
     return;
   }
-  monitor_.observe(*list, get_monotonic_s());
+  monitor_.observe_heartbeats(*list, get_monotonic_s());
   follow_leadership(*list);
   if (leader_) {
     expire_nodes(*list);
   } else if (monitor_.is_leader_lost(*list)) {
     // The next list shows who won, also if the outcome of this call is unknown.
-    const auto leadership = membership_.catalog().call(
-        catalog::AcquireLeadership{.incarnation = membership_.incarnation(), .observed_term = list->term},
+    const auto leadership = membership_.get_catalog().call(
+        catalog::AcquireLeadership{.incarnation = membership_.get_incarnation(), .observed_term = list->term},
         settings_.lease_timeout_s);
     if (!leadership) spdlog::info("did not acquire the term after {}: {}", list->term, leadership.error().message);
   }
 }
 
 void Scheduler::follow_leadership(const catalog::NodeList& list) {
-  const catalog::Term term = list.leader_incarnation == membership_.incarnation() ? list.term : catalog::Term{};
+  const catalog::Term term = list.leader_incarnation == membership_.get_incarnation() ? list.term : catalog::Term{};
   if (term == (leader_ ? leader_->get_term() : catalog::Term{})) return;
   spdlog::info("term={}: this scheduler is {}", list.term, term ? "the leader" : "a standby");
   metrics_.is_leader.Set(term ? 1 : 0);
@@ -53,9 +54,9 @@ void Scheduler::follow_leadership(const catalog::NodeList& list) {
 
 void Scheduler::expire_nodes(const catalog::NodeList& list) {
   for (const catalog::NodeInfo& node : list.nodes) {
-    if (!node.is_alive || node.node_id == membership_.node_id() || !monitor_.has_lapsed(node)) continue;
+    if (!node.is_alive || node.node_id == membership_.get_node_id() || !monitor_.is_lease_expired(node)) continue;
     spdlog::warn("expiring node {}: no heartbeat for lease_timeout_s={}", node.name, settings_.lease_timeout_s);
-    const auto result = membership_.catalog().call(
+    const auto result = membership_.get_catalog().call(
         catalog::ExpireNode{.term = list.term, .node_id = node.node_id, .heartbeat_count = node.heartbeat_count},
         settings_.lease_timeout_s);
     if (!result) {

@@ -75,19 +75,19 @@ struct TestCluster {
     return drive.mount->mount_id;
   }
 
-  catalog::ApplyDecisions decide() {
+  catalog::ApplyDecisions decide_mounts() {
     ClusterState state(settings);
     state.apply_view(view);
     state.buffer = buffer;
     Policy policy;
-    catalog::ApplyDecisions decisions = policy.decide(state);
+    catalog::ApplyDecisions decisions = policy.decide_mounts(state);
     alarms = policy.get_alarms();
     return decisions;
   }
 
   std::vector<TapeId> decide_tapes(MountKind kind) {
     std::vector<TapeId> tape_ids;
-    for (const catalog::MountDecision& mount : decide().mounts) {
+    for (const catalog::MountDecision& mount : decide_mounts().mounts) {
       if (mount.kind == kind) tape_ids.push_back(mount.tape_id);
     }
     return tape_ids;

@@ -37,7 +37,7 @@ struct Tuning {
   double repack_priority_factor = 0.3;    // The priority of reclaim work that is just on schedule.
   double repack_horizon_cycles = 0.25;    // Like write_horizon_cycles. Short, since queued rewrites hold buffer space.
   double repack_buffer_share = 0.35;      // Repack reads start only while repack holds less of the buffer.
-  double landing_cycles = 0.25;           // A read counts this much of its transfer against the free buffer space.
+  double recall_space_cycles = 0.25;      // A read counts this much of its transfer against the free buffer space.
   bool should_close_dirty_tapes = true;   // Stops appending to a tape that must be repacked before it would be full.
 
   // The cta baseline: the work and the age from which a queue may mount, and whether small requests have a mount
@@ -50,7 +50,8 @@ struct Tuning {
              loaded_tape_factor, preemption_factor, urgent_priority, short_quantum_cycles, long_quantum_cycles,
              write_interrupt_priority, empty_drive_share, library_cost_scale, should_expedite_reads, should_steal_reads,
              repack_priority_factor, repack_share, repack_start_priority, repack_horizon_cycles, repack_buffer_share,
-             landing_cycles, should_close_dirty_tapes, cta_threshold_cycles, cta_age_cycles, is_cta_interactive_first)
+             recall_space_cycles, should_close_dirty_tapes, cta_threshold_cycles, cta_age_cycles,
+             is_cta_interactive_first)
 };
 
 }  // namespace fta::scheduler

@@ -8,7 +8,7 @@ namespace {
 constexpr double kMinWritePriority = 0.05;
 
 // Includes an upper bound of the framing.
-bool has_room(const TapeState& tape, int64_t file_bytes) {
+bool has_space(const TapeState& tape, int64_t file_bytes) {
   return tape.get_free_bytes() >= file_bytes + file_bytes / 1000 + 1000;
 }
 
@@ -93,11 +93,11 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
     if (!tape->is_appendable() || (tape->drive != nullptr && !tape->is_loaded_and_idle())) continue;
     if (!state.is_mountable(*tape)) continue;
     // A mount on a tape with no room marks it full. A scratch tape cannot be marked, so it would be mounted for ever.
-    if (tape->is_scratch && !has_room(*tape, queue.byte_count / std::max<int64_t>(1, queue.job_count)) &&
+    if (tape->is_scratch && !has_space(*tape, queue.byte_count / std::max<int64_t>(1, queue.job_count)) &&
         tape->capacity_bytes < space.max_capacity_bytes) {
       continue;
     }
-    const bool is_suitable = has_room(*tape, queue.max_file_bytes) && can_repack_after_write(state, *tape, 2) &&
+    const bool is_suitable = has_space(*tape, queue.max_file_bytes) && can_repack_after_write(state, *tape, 2) &&
                              (tape->is_scratch || !state.recall_queues.contains(tape->tape_id));
     const bool is_same_kind = tape->is_scratch || tape->is_repack_target == is_repack;
     const int64_t preferred_bytes =

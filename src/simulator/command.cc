@@ -16,7 +16,7 @@ struct Arguments {
 
 Status run_simulation(const Arguments& arguments) {
   const bench::Trace trace = FTA_TRY(bench::load_trace(arguments.trace_path));
-  const bench::Report report = FTA_TRY(simulate(trace, arguments.options));
+  const bench::Report report = FTA_TRY(simulate_trace(trace, arguments.options));
   fmt::print("{}", arguments.is_json ? bench::format_report_json(report) : bench::format_summary(report));
   return {};
 }

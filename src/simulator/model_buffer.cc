@@ -30,10 +30,10 @@ scheduler::BufferState ModelBuffer::get_state() const {
   return state;
 }
 
-void ModelBuffer::store(size_t file_index, int64_t size, std::optional<SpaceClass> space_class) {
-  remove(file_index);
+void ModelBuffer::store_file(size_t file_index, int64_t size, std::optional<SpaceClass> space_class) {
+  remove_file(file_index);
   Replica replica{space_class == SpaceClass::ingest ? get_ingest_bytes(size) : size, space_class};
-  while (used_bytes_ + replica.byte_count > capacity_bytes_ && !cache_.empty()) remove(cache_.front());
+  while (used_bytes_ + replica.byte_count > capacity_bytes_ && !cache_.empty()) remove_file(cache_.front());
   used_bytes_ += replica.byte_count;
   if (space_class) {
     class_bytes_[static_cast<size_t>(*space_class)] += replica.byte_count;
@@ -43,7 +43,7 @@ void ModelBuffer::store(size_t file_index, int64_t size, std::optional<SpaceClas
   replicas_[file_index] = replica;
 }
 
-void ModelBuffer::remove(size_t file_index) {
+void ModelBuffer::remove_file(size_t file_index) {
   const auto entry = replicas_.find(file_index);
   if (entry == replicas_.end()) return;
   const Replica& replica = entry->second;

@@ -20,8 +20,8 @@ class ModelBuffer {
   bool contains(size_t file_index) const { return replicas_.contains(file_index); }
 
   // Stores the file, or changes who is charged for it. With no class it is evictable, and most recently used.
-  void store(size_t file_index, int64_t size, std::optional<SpaceClass> space_class);
-  void remove(size_t file_index);
+  void store_file(size_t file_index, int64_t size, std::optional<SpaceClass> space_class);
+  void remove_file(size_t file_index);
 
   // The size that a new file takes until it is archived.
   int64_t get_ingest_bytes(int64_t size) const { return replica_count_ * size; }

@@ -69,7 +69,7 @@ bool ModelCatalog::put_file(const std::string& path, int64_t size) {
   if (buffer.get_ingest_bytes(size) > buffer.get_available_bytes(SpaceClass::ingest)) return false;
   ++unfinished_count;
   const size_t file_index = add_file(path, size);
-  buffer.store(file_index, size, SpaceClass::ingest);
+  buffer.store_file(file_index, size, SpaceClass::ingest);
   reconcile_file(file_index);
   return true;
 }
@@ -103,7 +103,7 @@ void ModelCatalog::purge_file(size_t file_index) {
   file.is_deleted = true;
   unfinished_count -= !file.is_archived + std::ssize(std::exchange(file.requests, {}));
   remove_recall_job(file);
-  buffer.remove(file_index);
+  buffer.remove_file(file_index);
   for (size_t pool_index = 0; pool_index < file.copies.size(); ++pool_index) {
     remove_segment(file, pool_index);
     if (file.copies[pool_index].job_created_at_s && !unqueue_archive_job(file_index, pool_index)) {
@@ -152,7 +152,7 @@ void ModelCatalog::reconcile_file(size_t file_index) {
   }
   if (buffer.contains(file_index)) {
     const SpaceClass space_class = file.is_archived ? SpaceClass::repack : SpaceClass::ingest;
-    buffer.store(file_index, file.size, is_settled ? std::nullopt : std::optional(space_class));
+    buffer.store_file(file_index, file.size, is_settled ? std::nullopt : std::optional(space_class));
   } else if (!is_settled || !file.requests.empty()) {
     queue_recall(file_index, false);
   }
@@ -218,7 +218,7 @@ void ModelCatalog::publish_recall(size_t file_index) {
     waits.add_recall_wait(request.user, now_s - request.created_at_s);
     --unfinished_count;
   }
-  buffer.store(file_index, file.size, std::nullopt);
+  buffer.store_file(file_index, file.size, std::nullopt);
   reconcile_file(file_index);
 }
 

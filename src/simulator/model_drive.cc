@@ -38,7 +38,7 @@ void ModelDrive::end_mount() {
   info.activity = DriveActivity::idle;
 }
 
-std::optional<double> ModelDrive::advance() {
+std::optional<double> ModelDrive::advance_mount() {
   complete_action();
   const std::optional<double> duration_s = begin_action();
   if (!duration_s) end_mount();
@@ -69,10 +69,10 @@ std::optional<double> ModelDrive::begin_action() {
   ModelTape& tape = catalog_.get_tape(info.mount->tape_id);
   if (info.loaded_tape_id && (info.loaded_tape_id != tape.info.tape_id || kind == MountKind::unload)) {
     if (info.head_position > 0) return begin_locate(catalog_.get_tape(info.loaded_tape_id), 0, DriveActivity::rewind);
-    return begin(DriveActivity::unmount, model_.timings.unmount_s);
+    return begin_activity(DriveActivity::unmount, model_.timings.unmount_s);
   }
   if (kind == MountKind::unload) return std::nullopt;
-  if (!info.loaded_tape_id) return begin(DriveActivity::mount, model_.timings.mount_s);
+  if (!info.loaded_tape_id) return begin_activity(DriveActivity::mount, model_.timings.mount_s);
   if (kind == MountKind::read) return begin_read(tape);
   return kind == MountKind::write ? begin_write(tape) : begin_maintenance(tape);
 }
@@ -84,7 +84,7 @@ std::optional<double> ModelDrive::begin_read(ModelTape& tape) {
   if (file.size >
       catalog_.buffer.get_available_bytes(file.requests.empty() ? SpaceClass::repack : SpaceClass::recall)) {
     if (catalog_.now_s - worked_at_s_ > limits_.space_timeout_s) return std::nullopt;
-    return begin(DriveActivity::wait_for_data, limits_.poll_interval_s);
+    return begin_activity(DriveActivity::wait_for_data, limits_.poll_interval_s);
   }
   if (position != info.head_position) return begin_locate(tape, position, DriveActivity::locate);
   read_file_index_ = file_index;
@@ -102,11 +102,11 @@ std::optional<double> ModelDrive::begin_write(ModelTape& tape) {
   }
   const bool is_dry = claimed_files_.empty() || is_stopping;
   if (!unflushed_files_.empty() && (is_dry || catalog_.now_s - unflushed_since_s_ >= limits_.flush_age_s)) {
-    return begin(DriveActivity::flush, model_.timings.flush_s);
+    return begin_activity(DriveActivity::flush, model_.timings.flush_s);
   }
   if (is_dry) {
     if (is_stopping || claim_.is_tape_full || catalog_.now_s - worked_at_s_ > limits_.linger_s) return std::nullopt;
-    return begin(DriveActivity::idle, limits_.poll_interval_s);
+    return begin_activity(DriveActivity::idle, limits_.poll_interval_s);
   }
   if (unflushed_files_.empty()) unflushed_since_s_ = catalog_.now_s;
   const size_t file_index = unflushed_files_.emplace_back(claimed_files_.front());
@@ -123,22 +123,23 @@ std::optional<double> ModelDrive::begin_maintenance(ModelTape& tape) {
   }
   if (info.head_position != 0) return begin_locate(tape, 0, DriveActivity::rewind);
   is_maintenance_done_ = true;
-  if (info.mount->kind == MountKind::erase) return begin(DriveActivity::flush, model_.timings.flush_s);
+  if (info.mount->kind == MountKind::erase) return begin_activity(DriveActivity::flush, model_.timings.flush_s);
   info.head_position = tape.info.end_position;
-  return begin(DriveActivity::read, model_.get_transfer_s(tape.info.live_bytes));
+  return begin_activity(DriveActivity::read, model_.get_transfer_s(tape.info.live_bytes));
 }
 
 double ModelDrive::begin_locate(const ModelTape& tape, int64_t position, DriveActivity activity) {
-  return begin(activity, model_.get_locate_s(position - std::exchange(info.head_position, position), tape.info));
+  return begin_activity(activity,
+                        model_.get_locate_s(position - std::exchange(info.head_position, position), tape.info));
 }
 
 double ModelDrive::begin_transfer(size_t file_index, DriveActivity activity) {
   const int64_t length = catalog_.get_file(file_index).length;
   info.head_position += length;
-  return begin(activity, model_.get_transfer_s(length));
+  return begin_activity(activity, model_.get_transfer_s(length));
 }
 
-double ModelDrive::begin(DriveActivity activity, double duration_s) {
+double ModelDrive::begin_activity(DriveActivity activity, double duration_s) {
   info.activity = activity;
   catalog_.report.drive_seconds[get_name(activity)] += duration_s;
   return duration_s;

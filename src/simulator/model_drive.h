@@ -12,7 +12,7 @@ class ModelDrive {
              ModelCatalog& catalog);
 
   // Completes the current action and begins the next. Returns its duration, or nothing once the mount has ended.
-  std::optional<double> advance();
+  std::optional<double> advance_mount();
 
   void start_mount(const catalog::MountDecision& decision, MountId mount_id);
   // Also for a mount that is in the middle of an action; its unrecorded files return to the queue.
@@ -27,7 +27,7 @@ class ModelDrive {
   std::optional<double> begin_maintenance(ModelTape& tape);
   double begin_locate(const ModelTape& tape, int64_t position, catalog::DriveActivity activity);
   double begin_transfer(size_t file_index, catalog::DriveActivity activity);
-  double begin(catalog::DriveActivity activity, double duration_s);
+  double begin_activity(catalog::DriveActivity activity, double duration_s);
   void complete_action();
 
   const scheduler::DriveModel model_;

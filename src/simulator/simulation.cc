@@ -33,9 +33,9 @@ class Simulation {
     drives_up_count_ = settings.drives;
   }
 
-  bench::Report run(bool should_await_reclaim) {
+  bench::Report run_simulation(bool should_await_reclaim) {
     for (const bench::Operation& operation : trace_.operations) {
-      schedule(operation.time_s, [this, &operation] { apply_operation(operation); });
+      schedule_event(operation.time_s, [this, &operation] { apply_operation(operation); });
     }
     const double last_time_s = trace_.operations.empty() ? 0 : trace_.operations.back().time_s;
     run_until([&] { return catalog_.now_s > last_time_s && catalog_.unfinished_count == 0; });
@@ -61,7 +61,7 @@ class Simulation {
   }
 
  private:
-  void schedule(double time_s, std::function<void()> action) { events_.emplace(time_s, std::move(action)); }
+  void schedule_event(double time_s, std::function<void()> action) { events_.emplace(time_s, std::move(action)); }
 
   void run_until(const std::function<bool()>& is_done, double min_stall_s = kMaxAwaitedDeadlineS) {
     const double stall_s = std::max(kStallCycles * state_.model.cycle_s, min_stall_s);
@@ -88,7 +88,7 @@ class Simulation {
     const double started_at_s = get_monotonic_s();
     state_.apply_view(std::move(view));
     state_.buffer = catalog_.buffer.get_state();
-    const catalog::ApplyDecisions decisions = policy_.decide(state_);
+    const catalog::ApplyDecisions decisions = policy_.decide_mounts(state_);
     decision_times_us_.push_back(1e6 * (get_monotonic_s() - started_at_s));
     catalog_.apply_decisions(decisions);
     for (const MountId mount_id : decisions.stopped_mount_ids) {
@@ -100,7 +100,7 @@ class Simulation {
       if (is_server_down(drive)) continue;
       const MountId mount_id{++mount_count_ * std::ssize(drives_) + decision.drive_id.value - 1};
       drive.start_mount(decision, mount_id);
-      schedule(catalog_.now_s + tick_s_, [this, mount_id] { advance_drive(mount_id); });
+      schedule_event(catalog_.now_s + tick_s_, [this, mount_id] { advance_drive(mount_id); });
     }
   }
 
@@ -109,9 +109,10 @@ class Simulation {
   void advance_drive(MountId mount_id) {
     ModelDrive& drive = get_drive(mount_id);
     if (!drive.info.mount || drive.info.mount->mount_id != mount_id) return;
-    const std::optional<double> duration_s =
-        catalog_.now_s < catalog_resumes_at_s_ ? catalog_resumes_at_s_ - catalog_.now_s + tick_s_ : drive.advance();
-    if (duration_s) schedule(catalog_.now_s + *duration_s, [this, mount_id] { advance_drive(mount_id); });
+    const std::optional<double> duration_s = catalog_.now_s < catalog_resumes_at_s_
+                                                 ? catalog_resumes_at_s_ - catalog_.now_s + tick_s_
+                                                 : drive.advance_mount();
+    if (duration_s) schedule_event(catalog_.now_s + *duration_s, [this, mount_id] { advance_drive(mount_id); });
   }
 
   // The server that a trace kills is always the first.
@@ -204,7 +205,7 @@ Status apply_tuning(scheduler::Tuning& tuning, const std::string& assignment) {
 
 }  // namespace
 
-Result<bench::Report> simulate(const bench::Trace& trace, const SimulationOptions& options) {
+Result<bench::Report> simulate_trace(const bench::Trace& trace, const SimulationOptions& options) {
   Settings settings;
   for (const auto& [key, value] : trace.settings) FTA_TRY(assign_setting(settings, key, json::value(value)));
   for (const std::string& assignment : options.settings) FTA_TRY(apply_assignment(settings, assignment));
@@ -223,8 +224,8 @@ Result<bench::Report> simulate(const bench::Trace& trace, const SimulationOption
   scheduler::Tuning tuning;
   for (const std::string& assignment : options.tunings) FTA_TRY(apply_tuning(tuning, assignment));
   return Simulation(trace, settings, tuning, options)
-      .run(options.should_await_reclaim ||
-           (!options.should_skip_reclaim && settings.reclaim_deadline_s <= kMaxAwaitedDeadlineS));
+      .run_simulation(options.should_await_reclaim ||
+                      (!options.should_skip_reclaim && settings.reclaim_deadline_s <= kMaxAwaitedDeadlineS));
 }
 
 }  // namespace fta::simulator

@@ -17,6 +17,6 @@ struct SimulationOptions {
 };
 
 // Deterministic, except for the count decision_p99_us. Errors: invalid_argument for a bad option or header.
-Result<bench::Report> simulate(const bench::Trace& trace, const SimulationOptions& options);
+Result<bench::Report> simulate_trace(const bench::Trace& trace, const SimulationOptions& options);
 
 }  // namespace fta::simulator

@@ -15,7 +15,7 @@ constexpr const char* kHeader =
 
 Result<bench::Report> simulate_lines(const std::string& lines, const SimulationOptions& options = {}) {
   std::istringstream input(kHeader + lines);
-  return simulate(FTA_TRY(bench::parse_trace(input)), options);
+  return simulate_trace(FTA_TRY(bench::parse_trace(input)), options);
 }
 
 std::string format_preloads(int tape_count, int files_per_tape) {

@@ -67,7 +67,7 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
     const ClaimSize size = derive_claim_size(mount_.limits, consumed_offset_, get_monotonic_s() - started_at_s);
     const catalog::ClaimArchiveJobs request{
         .mount_id = mount_.order.mount_id,
-        .claim_id = mount_.context.membership.ids().generate<ClaimId>(),
+        .claim_id = mount_.context.membership.get_id_generator().generate_id<ClaimId>(),
         .preferred_dataset_id = dataset_id_,
         .max_bypass_s = mount_.limits.max_bypass_s,
         .max_file_count = kMaxClaimFileCount,

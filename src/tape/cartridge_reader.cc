@@ -16,7 +16,7 @@ Result<CartridgeReader> CartridgeReader::open(const std::filesystem::path& path)
 ByteSource CartridgeReader::make_source(int64_t position) const {
   return [this, position](std::span<char> buffer) mutable -> Status {
     if (FTA_TRY(file_.read_at(position, buffer)) < buffer.size()) {
-      return make_error(ErrorCode::corrupt, "{} ends before position {}", file_.path(), position + buffer.size());
+      return make_error(ErrorCode::corrupt, "{} ends before position {}", file_.get_path(), position + buffer.size());
     }
     position += std::ssize(buffer);
     return {};

@@ -15,7 +15,7 @@ class CartridgeReader {
   // `path` names a NAME.tape file. Errors: not_found, corrupt (also for a blank tape).
   static Result<CartridgeReader> open(const std::filesystem::path& path);
 
-  const Label& label() const { return label_; }
+  const Label& get_label() const { return label_; }
 
   // Visits the headers in position order without reading the data, and stops at the first error of `visit`. Fails with
   // `corrupt`, after visiting the files before it, at a damaged header or an incomplete last file.

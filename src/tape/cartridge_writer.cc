@@ -47,7 +47,7 @@ Result<catalog::ImportedFile> CartridgeWriter::append(const FileHeader& header, 
 Status CartridgeWriter::finish() {
   const File file = std::move(file_);
   FTA_TRY(file.sync());
-  return sync_directory(std::filesystem::path(file.path()).parent_path());
+  return sync_directory(std::filesystem::path(file.get_path()).parent_path());
 }
 
 }  // namespace fta::tape

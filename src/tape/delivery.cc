@@ -15,7 +15,7 @@ Delivery::Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, ChunkPo
                    const catalog::RecallJob& job)
     : job_(job) {
   result_ = workers.start_task(std::packaged_task<Status()>([this, &replicas, &chunks] {
-    Status status = deliver(replicas, chunks);
+    Status status = deliver_file(replicas, chunks);
     if (!status) records_.abort(status.error());
     return status;
   }));
@@ -30,7 +30,7 @@ bool Delivery::wait_until_finished(double timeout_s) const {
   return result_.wait_for(Seconds(timeout_s)) == std::future_status::ready;
 }
 
-Status Delivery::deliver(buffer::ReplicaClient& replicas, ChunkPool& chunks) {
+Status Delivery::deliver_file(buffer::ReplicaClient& replicas, ChunkPool& chunks) {
   const catalog::Segment& segment = job_.segment;
   auto opened = replicas.open_writer({segment.file_id, segment.size, segment.adler32}, job_.space_class);
   reservation_promise_.set_value(opened ? Status{} : tl::unexpected(opened.error()));

@@ -10,25 +10,25 @@
 
 namespace fta::tape {
 
-// Reserves space, then decodes and verifies the segment's bytes from records() into the new replica, then has it
+// Reserves space, then decodes and verifies the segment's bytes from get_records() into the new replica, then has it
 // published. Destruction abandons the bytes that are not yet decoded.
 class Delivery {
  public:
   Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks, const catalog::RecallJob& job);
   ~Delivery();
 
-  const catalog::RecallJob& job() const { return job_; }
-  ChunkQueue& records() { return records_; }
+  const catalog::RecallJob& get_job() const { return job_; }
+  ChunkQueue& get_records() { return records_; }
 
   const Status& wait_for_reservation() const { return reservation_.get(); }
   bool wait_until_finished(double timeout_s) const;
 
   // Errors: `corrupt` if the tape's bytes are wrong, `unavailable` for any failure of the buffer, and the error with
-  // which records() was aborted.
+  // which get_records() was aborted.
   const Status& wait_for_result() const { return result_.get(); }
 
  private:
-  Status deliver(buffer::ReplicaClient& replicas, ChunkPool& chunks);
+  Status deliver_file(buffer::ReplicaClient& replicas, ChunkPool& chunks);
 
   const catalog::RecallJob job_;
   ChunkQueue records_;

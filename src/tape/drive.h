@@ -38,9 +38,9 @@ class Drive {
   catalog::DriveStatus get_status() const;
   void add_counters(std::map<std::string, double>& counters) const;
 
-  const std::string& name() const { return name_; }
-  TapeDrive& device() { return *device_; }
-  CheckedState& checked_state() { return checked_state_; }
+  const std::string& get_drive_name() const { return name_; }
+  TapeDrive& get_device() { return *device_; }
+  CheckedState& get_checked_state() { return checked_state_; }
 
  private:
   void set_loaded_tape(TapeId tape_id);

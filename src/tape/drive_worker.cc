@@ -35,7 +35,7 @@ Status admit_tape(Mount& mount, bool will_write) {
   if (finding.kind == Kind::catalog_conflict) mount.context.membership.halt_cluster(finding.detail);
   if (finding.kind == Kind::sound) {
     const CartridgeMemory memory{mount.get_label(), tape.end_position};
-    return mount.drive.device().read_memory() == memory ? Status{} : mount.drive.device().write_memory(memory);
+    return mount.drive.get_device().read_memory() == memory ? Status{} : mount.drive.get_device().write_memory(memory);
   }
   const bool is_reported = tape.intact_length && *tape.intact_length <= finding.intact_length;
   if (!is_reported && tape.end_position > 0) {
@@ -61,7 +61,7 @@ Status run_mount(Mount& mount) {
   mount.mounted =
       FTA_TRY(mount.call_blocking_drive(catalog::BeginMount{mount.order.mount_id}));  // After the lock (R6).
   FTA_FAULT_POINT("mount.after_begin");
-  if (kind == MountKind::verify) mount.drive.checked_state() = {};
+  if (kind == MountKind::verify) mount.drive.get_checked_state() = {};
   const bool will_write = kind == MountKind::write || kind == MountKind::erase;
   FTA_TRY(admit_tape(mount, will_write));
   if (will_write) return run_write_session(mount);
@@ -76,7 +76,7 @@ DriveWorker::DriveWorker(node::NodeContext& context, buffer::ReplicaClient& repl
       replicas_(replicas),
       limits_(limits),
       drive_(std::move(drive)),
-      thread_([this](const std::stop_token& shutdown) { run(shutdown); }) {}
+      thread_([this](const std::stop_token& shutdown) { run_assignments(shutdown); }) {}
 
 DriveWorker::~DriveWorker() {
   thread_.request_stop();
@@ -98,12 +98,12 @@ void DriveWorker::apply_order(const catalog::MountOrder* order) {
   if (order->should_stop) assignment_.stop.request_stop();
 }
 
-void DriveWorker::run(const std::stop_token& shutdown) {
+void DriveWorker::run_assignments(const std::stop_token& shutdown) {
   while (!shutdown.stop_requested()) {
     drive_->set_activity(catalog::DriveActivity::idle);
     if (const std::optional<Assignment> assignment = wait_for_assignment(shutdown)) {
-      execute(*assignment, shutdown);
-    } else if (drive_->device().is_cartridge_requested()) {
+      execute_assignment(*assignment, shutdown);
+    } else if (drive_->get_device().is_cartridge_requested()) {
       unload();
     }
     drive_->set_faulty(get_monotonic_s() < suspended_until_s_);
@@ -116,10 +116,10 @@ std::optional<DriveWorker::Assignment> DriveWorker::wait_for_assignment(const st
   return std::exchange(is_assignment_pending_, false) ? std::optional(assignment_) : std::nullopt;
 }
 
-void DriveWorker::execute(const Assignment& assignment, const std::stop_token& shutdown) {
+void DriveWorker::execute_assignment(const Assignment& assignment, const std::stop_token& shutdown) {
   const catalog::MountOrder& order = assignment.order;
-  spdlog::debug("{} mount of tape {} in drive {}: mount_id={}", get_name(order.kind), order.tape_name, drive_->name(),
-                order.mount_id);
+  spdlog::debug("{} mount of tape {} in drive {}: mount_id={}", get_name(order.kind), order.tape_name,
+                drive_->get_drive_name(), order.mount_id);
   Mount mount{
       context_, replicas_, limits_, *drive_, order, assignment.stop.get_token(), assignment.revocation.get_token()};
   mount.outcome.mount_id = order.mount_id;
@@ -138,14 +138,14 @@ void DriveWorker::execute(const Assignment& assignment, const std::stop_token& s
 void DriveWorker::record_failure(Mount& mount, const Error& error) {
   if (error.code == ErrorCode::cancelled) return;
   spdlog::warn("{} mount of tape {} in drive {} failed: mount_id={}: {}", get_name(mount.order.kind),
-               mount.order.tape_name, drive_->name(), mount.order.mount_id, error.message);
+               mount.order.tape_name, drive_->get_drive_name(), mount.order.mount_id, error.message);
   if (error.code == ErrorCode::fenced) return;
   mount.outcome.error = error.message;
   mount.outcome.retry_delay_s = error.code == ErrorCode::precondition_failed ? kOperatorRetryDelayS : kRetryDelayS;
   // buffer_full is what a full library disk reports.
   if (error.code != ErrorCode::io_error && error.code != ErrorCode::buffer_full) return;
   if (const double suspension_s = health_.record_failure(mount.order.tape_id); suspension_s > 0) {
-    spdlog::error("drive {} is out of service for {} s after repeated errors", drive_->name(), suspension_s);
+    spdlog::error("drive {} is out of service for {} s after repeated errors", drive_->get_drive_name(), suspension_s);
     suspended_until_s_ = get_monotonic_s() + suspension_s;
     drive_->set_faulty(true);
   }
@@ -156,17 +156,17 @@ void DriveWorker::end_mount(catalog::EndMount outcome, const std::stop_token& sh
   do {
     drive_->set_activity(catalog::DriveActivity::idle);
     outcome.status = drive_->get_status();
-    const auto ended = context_.catalog().call(outcome, kEndMountTimeoutS);
+    const auto ended = context_.get_catalog().call(outcome, kEndMountTimeoutS);
     if (ended) return;
     spdlog::warn("cannot end the mount yet: mount_id={}: {}", outcome.mount_id, ended.error().message);
-    if (drive_->device().is_cartridge_requested()) unload();
+    if (drive_->get_device().is_cartridge_requested()) unload();
   } while (sleep_for(kIdlePollIntervalS, shutdown));
 }
 
 void DriveWorker::unload() {
   // The drive releases the cartridge in any case, and its next load accounts for an incomplete unload.
   if (const Status status = drive_->unload(); !status) {
-    spdlog::warn("drive {} did not unload cleanly: {}", drive_->name(), status.error().message);
+    spdlog::warn("drive {} did not unload cleanly: {}", drive_->get_drive_name(), status.error().message);
   }
 }
 

@@ -19,7 +19,7 @@ class DriveWorker {
   // Applies this drive's part of a SyncDrives answer; `order` is null if the drive has no mount.
   void apply_order(const catalog::MountOrder* order);
 
-  const Drive& drive() const { return *drive_; }
+  const Drive& get_drive() const { return *drive_; }
 
  private:
   struct Assignment {
@@ -28,9 +28,9 @@ class DriveWorker {
     std::stop_source revocation;
   };
 
-  void run(const std::stop_token& shutdown);
+  void run_assignments(const std::stop_token& shutdown);
   std::optional<Assignment> wait_for_assignment(const std::stop_token& shutdown);
-  void execute(const Assignment& assignment, const std::stop_token& shutdown);
+  void execute_assignment(const Assignment& assignment, const std::stop_token& shutdown);
   void record_failure(Mount& mount, const Error& error);
   void end_mount(catalog::EndMount outcome, const std::stop_token& shutdown);
   void unload();

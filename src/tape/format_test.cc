@@ -107,7 +107,7 @@ TEST_F(CartridgeTest, ReaderListsAndExtractsWhatTheWriterWrote) {
   EXPECT_EQ(get_error_code(CartridgeWriter::create(directory, "T", label, 300)), ErrorCode::already_exists);
 
   const CartridgeReader reader = CartridgeReader::open(tape_path).value();
-  EXPECT_EQ(reader.label(), label);
+  EXPECT_EQ(reader.get_label(), label);
   std::string content;
   EXPECT_EQ(reader.extract_file(second.position, make_string_sink(content)).value().path, "/b");
   EXPECT_EQ(content, "second");

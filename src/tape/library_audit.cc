@@ -67,7 +67,7 @@ Result<TapeFinding> inspect_cartridge(node::NodeContext& context, const LibraryC
   const bool is_lost = size < tape.end_position || is_old_generation;
   if (!is_lost && !find_conflict(tape)) return TapeFinding{};
 
-  const TapeInfo current = FTA_TRY(refresh_tape(context.catalog(), tape));
+  const TapeInfo current = FTA_TRY(refresh_tape(context.get_catalog(), tape));
   if (auto conflict = find_conflict(current)) return TapeFinding{TapeFinding::Kind::catalog_conflict, *conflict};
   const int64_t intact_length = get_intact_length(size, memory, tape);
   if (!is_lost || current.generation != tape.generation || current.intact_length.value_or(INT64_MAX) <= intact_length) {
@@ -97,8 +97,8 @@ class LibraryAudit {
  private:
   Status audit_content(const TapeInfo& tape) {
     const Result<CartridgeReader> reader = CartridgeReader::open(get_tape_path(library_.directory, tape.name));
-    if (!reader || reader->label() != Label{context_.config.cluster_id, tape.tape_id, tape.generation}) {
-      const TapeInfo current = FTA_TRY(refresh_tape(context_.catalog(), tape));
+    if (!reader || reader->get_label() != Label{context_.config.cluster_id, tape.tape_id, tape.generation}) {
+      const TapeInfo current = FTA_TRY(refresh_tape(context_.get_catalog(), tape));
       if (current.generation == tape.generation && current.intact_length != 0) {
         add_violation("wrong_label", tape, reader ? "the label differs from the catalog" : reader.error().message);
       }
@@ -106,7 +106,7 @@ class LibraryAudit {
     }
     catalog::ListSegments request{.tape_id = tape.tape_id};
     while (true) {
-      const std::vector<catalog::Segment> segments = FTA_TRY(context_.catalog().call(request));
+      const std::vector<catalog::Segment> segments = FTA_TRY(context_.get_catalog().call(request));
       for (const catalog::Segment& segment : segments) FTA_TRY(audit_segment(*reader, tape, segment));
       if (std::ssize(segments) < request.limit) return {};
       request.start_position = segments.back().position + 1;
@@ -120,9 +120,9 @@ class LibraryAudit {
       return check_header(header, segment);
     });
     if (status) return {};
-    const auto current = FTA_TRY(context_.catalog().call(catalog::ListSegments{tape.tape_id, segment.position, 1}));
+    const auto current = FTA_TRY(context_.get_catalog().call(catalog::ListSegments{tape.tape_id, segment.position, 1}));
     const bool is_live = !current.empty() && current[0].position == segment.position && !current[0].is_damaged;
-    if (is_live && FTA_TRY(refresh_tape(context_.catalog(), tape)).generation == tape.generation) {
+    if (is_live && FTA_TRY(refresh_tape(context_.get_catalog(), tape)).generation == tape.generation) {
       add_violation(
           "corrupt_segment", tape,
           fmt::format("file {} at position {}: {}", segment.file_id, segment.position, status.error().message));
@@ -141,20 +141,20 @@ class LibraryAudit {
 }  // namespace
 
 Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
-  return visit_tapes(context.catalog(), library, [&](const TapeInfo& tape) -> Status {
+  return visit_tapes(context.get_catalog(), library, [&](const TapeInfo& tape) -> Status {
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context, library, tape));
     if (finding.kind == TapeFinding::Kind::catalog_conflict) context.membership.halt_cluster(finding.detail);
-    if (finding.kind == TapeFinding::Kind::sound) return report_tail(context.catalog(), library, tape);
+    if (finding.kind == TapeFinding::Kind::sound) return report_tail(context.get_catalog(), library, tape);
     spdlog::error("tape {} has lost data: {}", tape.name, finding.detail);
-    FTA_TRY(context.catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length}));
+    FTA_TRY(context.get_catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length}));
     return {};
   });
 }
 
 Result<node::AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep) {
   LibraryAudit audit(context, library);
-  FTA_TRY(
-      visit_tapes(context.catalog(), library, [&](const TapeInfo& tape) { return audit.audit_tape(tape, is_deep); }));
+  FTA_TRY(visit_tapes(context.get_catalog(), library,
+                      [&](const TapeInfo& tape) { return audit.audit_tape(tape, is_deep); }));
   return std::move(audit.report);
 }
 

@@ -38,9 +38,9 @@ struct Mount {
     constexpr double kAttemptTimeoutS = 5;
     while (true) {
       FTA_TRY(check_not_revoked());
-      auto response = context.catalog().call(operation, kAttemptTimeoutS);
+      auto response = context.get_catalog().call(operation, kAttemptTimeoutS);
       if (response || response.error().code != ErrorCode::unavailable) return response;
-      if (drive.device().is_cartridge_requested()) {
+      if (drive.get_device().is_cartridge_requested()) {
         return make_error(ErrorCode::fenced, "the catalog is unreachable and another drive requests tape {}",
                           order.tape_name);
       }

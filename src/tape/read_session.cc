@@ -27,7 +27,7 @@ class ReadSession {
  public:
   explicit ReadSession(Mount& mount) : mount_(mount), drive_(mount.drive) {}
 
-  Status run() {
+  Status run_session() {
     const Status status = read_files();
     reserved_.clear();
     for (const Delivery& delivery : publishing_) wait_for_delivery(delivery);
@@ -64,7 +64,7 @@ class ReadSession {
   Status refresh_jobs() {
     page_size_ = std::clamp(3 * std::exchange(taken_job_count_, 0), kMinJobPageSize, kMaxJobPageSize);
     const int64_t position =
-        reserved_.empty() ? drive_.device().get_position() : reserved_.back().job().segment.position;
+        reserved_.empty() ? drive_.get_device().get_position() : reserved_.back().get_job().segment.position;
     FTA_TRY(fetch_jobs(position));
     if (queued_.empty() && reserved_.empty()) FTA_TRY(fetch_jobs(0));
     refreshed_at_s_ = get_monotonic_s();
@@ -75,14 +75,14 @@ class ReadSession {
   Status fetch_jobs(int64_t start_position) {
     std::unordered_set<FileId> skipped_file_ids = failed_file_ids_;
     for (const auto* deliveries : {&reserved_, &publishing_}) {
-      for (const Delivery& delivery : *deliveries) skipped_file_ids.insert(delivery.job().segment.file_id);
+      for (const Delivery& delivery : *deliveries) skipped_file_ids.insert(delivery.get_job().segment.file_id);
     }
     queued_.clear();
     while (true) {
       const auto jobs = FTA_TRY(
           mount_.call_blocking_drive(catalog::GetRecallJobs{mount_.order.mount_id, start_position, page_size_}));
       for (const RecallJob& job : jobs) {
-        if (!skipped_file_ids.contains(job.segment.file_id) && can_land(job)) queued_.push_back(job);
+        if (!skipped_file_ids.contains(job.segment.file_id) && can_buffer_file(job)) queued_.push_back(job);
       }
       if (!queued_.empty() || std::ssize(jobs) < page_size_) return {};
       page_size_ = kMaxJobPageSize;
@@ -90,7 +90,7 @@ class ReadSession {
     }
   }
 
-  bool can_land(const RecallJob& job) const {
+  bool can_buffer_file(const RecallJob& job) const {
     const auto refused = refused_sizes_.find(job.space_class);
     return refused == refused_sizes_.end() || job.segment.size < refused->second;
   }
@@ -98,7 +98,7 @@ class ReadSession {
   // Reserving only shortly before the read keeps a long locate from timing out the connection to the buffer.
   void reserve_ahead() {
     while (!queued_.empty() && reserved_.size() + publishing_.size() < kMaxDeliveryCount && !refused_since_s_) {
-      const int64_t distance_bytes = queued_.front().segment.position - drive_.device().get_position();
+      const int64_t distance_bytes = queued_.front().segment.position - drive_.get_device().get_position();
       if (distance_bytes < 0 || distance_bytes > mount_.limits.lead_bytes) return;
       reserve_next();
     }
@@ -111,7 +111,7 @@ class ReadSession {
   }
 
   Status read_next_file() {
-    const catalog::Segment segment = (reserved_.empty() ? queued_.front() : reserved_.front().job()).segment;
+    const catalog::Segment segment = (reserved_.empty() ? queued_.front() : reserved_.front().get_job()).segment;
     Status status = drive_.locate(segment.position);
     if (reserved_.empty()) reserve_next();
     if (status) {
@@ -136,8 +136,8 @@ class ReadSession {
   // Releases the later reservations, which may be what is in the way, and retries the file in place. After
   // space_timeout_s, the mount gives up on files of that class and size.
   void handle_refusal(const Error& error) {
-    const RecallJob job = reserved_.front().job();
-    for (; !reserved_.empty(); reserved_.pop_back()) queued_.push_front(reserved_.back().job());
+    const RecallJob job = reserved_.front().get_job();
+    for (; !reserved_.empty(); reserved_.pop_back()) queued_.push_front(reserved_.back().get_job());
     if (!refused_since_s_) refused_since_s_ = get_monotonic_s();
     if (get_monotonic_s() - *refused_since_s_ < mount_.limits.space_timeout_s) {
       sleep_for(mount_.limits.poll_interval_s, mount_.stop);
@@ -146,13 +146,13 @@ class ReadSession {
     spdlog::info("no buffer space for {} bytes: mount_id={} file_id={}: {}", job.segment.size, mount_.order.mount_id,
                  job.segment.file_id, error.message);
     refused_sizes_[job.space_class] = job.segment.size;
-    std::erase_if(queued_, [&](const RecallJob& queued_job) { return !can_land(queued_job); });
+    std::erase_if(queued_, [&](const RecallJob& queued_job) { return !can_buffer_file(queued_job); });
   }
 
   // Returns only the drive's errors.
   Status transfer_segment(Delivery& delivery) {
     FTA_FAULT_POINT("recall.before_read");
-    for (int64_t remaining_bytes = delivery.job().segment.length; remaining_bytes > 0;) {
+    for (int64_t remaining_bytes = delivery.get_job().segment.length; remaining_bytes > 0;) {
       FTA_TRY(mount_.check_not_revoked());
       if (get_buffered_bytes() >= mount_.limits.buffer_bytes) {
         drive_.set_activity(DriveActivity::wait_for_data);
@@ -164,15 +164,15 @@ class ReadSession {
       chunk.resize(chunk_bytes);
       FTA_TRY(drive_.read(chunk));
       remaining_bytes -= std::ssize(chunk);
-      if (!delivery.records().push(std::move(chunk))) break;
+      if (!delivery.get_records().push(std::move(chunk))) break;
       reserve_ahead();
     }
     return {};
   }
 
   int64_t get_buffered_bytes() {
-    int64_t byte_count = reserved_.front().records().get_byte_count();
-    for (Delivery& delivery : publishing_) byte_count += delivery.records().get_byte_count();
+    int64_t byte_count = reserved_.front().get_records().get_byte_count();
+    for (Delivery& delivery : publishing_) byte_count += delivery.get_records().get_byte_count();
     return byte_count;
   }
 
@@ -182,7 +182,7 @@ class ReadSession {
         ++delivery;
         continue;
       }
-      const catalog::Segment segment = delivery->job().segment;
+      const catalog::Segment segment = delivery->get_job().segment;
       const Status status = delivery->wait_for_result();
       delivery = publishing_.erase(delivery);
       if (status) {
@@ -219,6 +219,6 @@ class ReadSession {
 
 }  // namespace
 
-Status run_read_session(Mount& mount) { return ReadSession(mount).run(); }
+Status run_read_session(Mount& mount) { return ReadSession(mount).run_session(); }
 
 }  // namespace fta::tape

@@ -9,7 +9,8 @@ Status test_drive(Drive& drive) {
   FTA_TRY(drive.locate(0));
   const Result<Label> label = read_label(drive.make_source());
   if (label || label.error().code != ErrorCode::corrupt) return label.map([](const Label&) {});
-  return make_error(ErrorCode::io_error, "drive {} also misreads the label: {}", drive.name(), label.error().message);
+  return make_error(ErrorCode::io_error, "drive {} also misreads the label: {}", drive.get_drive_name(),
+                    label.error().message);
 }
 
 }  // namespace
@@ -40,8 +41,8 @@ Status report_read_failure(Mount& mount, const catalog::Segment& segment, const 
   if (!is_data_wrong && error.code != ErrorCode::io_error) return tl::unexpected(error);
   spdlog::error("cannot read tape {}: mount_id={} file_id={} position={}: {}", mount.order.tape_name,
                 mount.order.mount_id, segment.file_id, segment.position, error.message);
-  const bool is_beyond_end = segment.position + segment.length > FTA_TRY(mount.drive.device().get_end_of_data());
-  if (is_data_wrong && !is_beyond_end && mount.drive.checked_state().label) FTA_TRY(test_drive(mount.drive));
+  const bool is_beyond_end = segment.position + segment.length > FTA_TRY(mount.drive.get_device().get_end_of_data());
+  if (is_data_wrong && !is_beyond_end && mount.drive.get_checked_state().label) FTA_TRY(test_drive(mount.drive));
   FTA_TRY(mount.call_blocking_drive(catalog::ReportReadFailure{mount.order.mount_id, segment.file_id, segment.position,
                                                                is_data_wrong, error.message}));
   return is_data_wrong ? Status{} : tl::unexpected(error);

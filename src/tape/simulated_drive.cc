@@ -26,7 +26,7 @@ SimulatedDrive::SimulatedDrive(std::string name, std::filesystem::path library_d
 
 Status SimulatedDrive::load(const std::string& tape_name, int64_t capacity_bytes, double timeout_s,
                             const std::stop_token& stop) {
-  FTA_CHECK(tape_file_.descriptor() < 0 && capacity_bytes > 0);
+  FTA_CHECK(tape_file_.get_descriptor() < 0 && capacity_bytes > 0);
   capacity_bytes_ = capacity_bytes;
   Status status = acquire_cartridge(tape_name, timeout_s, stop).and_then([&] { return complete_load(); });
   if (!status) release_cartridge();
@@ -39,10 +39,10 @@ Status SimulatedDrive::acquire_cartridge(const std::string& tape_name, double ti
   tape_file_ = FTA_TRY(File::open(get_tape_path(library_directory_, tape_name), O_RDWR | O_CREAT));
   memory_file_ = FTA_TRY(File::open(get_memory_path(library_directory_, tape_name), O_RDWR | O_CREAT));
   if (FTA_TRY(tape_file_.try_lock())) return {};
-  const File request_file = FTA_TRY(File::open(memory_file_.path(), O_RDONLY));
+  const File request_file = FTA_TRY(File::open(memory_file_.get_path(), O_RDONLY));
   struct flock request = {.l_type = F_RDLCK};
-  if (::fcntl(request_file.descriptor(), F_OFD_SETLK, &request) != 0) {
-    return make_system_error("lock", request_file.path());
+  if (::fcntl(request_file.get_descriptor(), F_OFD_SETLK, &request) != 0) {
+    return make_system_error("lock", request_file.get_path());
   }
   const double deadline_s = clock_.get_time_s() + timeout_s;
   while (!FTA_TRY(tape_file_.try_lock())) {
@@ -73,7 +73,7 @@ Status SimulatedDrive::complete_load() {
 
 bool SimulatedDrive::is_cartridge_requested() const {
   struct flock probe = {.l_type = F_WRLCK};
-  return ::fcntl(memory_file_.descriptor(), F_OFD_GETLK, &probe) == 0 && probe.l_type != F_UNLCK;
+  return ::fcntl(memory_file_.get_descriptor(), F_OFD_GETLK, &probe) == 0 && probe.l_type != F_UNLCK;
 }
 
 Status SimulatedDrive::unload() {
@@ -94,7 +94,8 @@ Status SimulatedDrive::locate(int64_t position) {
   const double start_s = clock_.get_time_s();
   // Position 0 is reachable without the tape's directory, so a rewind always works.
   if (position != 0 && (position < 0 || position > FTA_TRY(get_end_of_data()))) {
-    return make_error(ErrorCode::corrupt, "position {} is beyond the end of data of {}", position, tape_file_.path());
+    return make_error(ErrorCode::corrupt, "position {} is beyond the end of data of {}", position,
+                      tape_file_.get_path());
   }
   FTA_TRY(complete_command(start_s, get_locate_s(std::abs(position - position_))));
   cached_position_ = position;
@@ -111,7 +112,7 @@ Status SimulatedDrive::read(std::span<char> buffer) {
   FTA_TRY(move_head(position_ + static_cast<int64_t>(byte_count)));
   FTA_TRY(complete_command(start_s, get_transfer_s(byte_count)));
   if (byte_count == buffer.size()) return {};
-  return make_error(ErrorCode::corrupt, "{} ends at position {}", tape_file_.path(), position_);
+  return make_error(ErrorCode::corrupt, "{} ends at position {}", tape_file_.get_path(), position_);
 }
 
 Status SimulatedDrive::write(std::string_view data) {
@@ -131,7 +132,7 @@ Status SimulatedDrive::write(std::string_view data) {
   // Without early writeback, the sync in flush would take far longer than flush_s. That sync reports the errors.
   writeback_position_ = std::min(writeback_position_, position_);
   if (const int64_t byte_count = end_position - writeback_position_; byte_count >= kWritebackBytes) {
-    ::sync_file_range(tape_file_.descriptor(), writeback_position_, byte_count, SYNC_FILE_RANGE_WRITE);
+    ::sync_file_range(tape_file_.get_descriptor(), writeback_position_, byte_count, SYNC_FILE_RANGE_WRITE);
     writeback_position_ = end_position;
   }
   FTA_TRY(move_head(end_position));
@@ -157,9 +158,9 @@ Status SimulatedDrive::flush() {
 
 Result<int64_t> SimulatedDrive::get_end_of_data() const {
   struct stat attributes {};
-  if (::fstat(tape_file_.descriptor(), &attributes) != 0) return make_system_error("stat", tape_file_.path());
+  if (::fstat(tape_file_.get_descriptor(), &attributes) != 0) return make_system_error("stat", tape_file_.get_path());
   if (attributes.st_nlink == 0) {
-    return make_error(ErrorCode::io_error, "{} was removed while it was loaded", tape_file_.path());
+    return make_error(ErrorCode::io_error, "{} was removed while it was loaded", tape_file_.get_path());
   }
   return attributes.st_size;
 }
@@ -168,8 +169,8 @@ Result<int64_t> SimulatedDrive::get_end_of_data() const {
 Result<int64_t> SimulatedDrive::check_data_before_head() const {
   const int64_t end_of_data = FTA_TRY(get_end_of_data());
   if (end_of_data >= position_) return end_of_data;
-  return make_error(ErrorCode::io_error, "{} was truncated to {} bytes with the head at position {}", tape_file_.path(),
-                    end_of_data, position_);
+  return make_error(ErrorCode::io_error, "{} was truncated to {} bytes with the head at position {}",
+                    tape_file_.get_path(), end_of_data, position_);
 }
 
 std::optional<CartridgeMemory> SimulatedDrive::read_memory() const {
@@ -191,7 +192,8 @@ Status SimulatedDrive::move_head(int64_t position) {
   // A tape has no cache, and reusing these pages costs far less than allocating others.
   if (position - cached_position_ >= kCachedBytes + kWritebackBytes) {
     const int64_t end_position = (position - kCachedBytes) / kWritebackBytes * kWritebackBytes;
-    ::posix_fadvise(tape_file_.descriptor(), cached_position_, end_position - cached_position_, POSIX_FADV_DONTNEED);
+    ::posix_fadvise(tape_file_.get_descriptor(), cached_position_, end_position - cached_position_,
+                    POSIX_FADV_DONTNEED);
     cached_position_ = end_position;
   }
   if (std::abs(position - stored_position_) <= capacity_bytes_ / kStoredPositionStepCount) return {};

@@ -7,10 +7,10 @@ using Kind = TapeFinding::Kind;
 
 Result<TapeFinding> check_label(Drive& drive, const Label& expected, const catalog::TapeInfo& tape) {
   const bool is_label_recorded = tape.end_position > 0;
-  if (FTA_TRY(drive.device().get_end_of_data()) < kLabelBytes) {
+  if (FTA_TRY(drive.get_device().get_end_of_data()) < kLabelBytes) {
     return is_label_recorded ? TapeFinding{Kind::loss, "the tape is missing or blank"} : TapeFinding{};
   }
-  if (drive.checked_state().label == expected) return TapeFinding{};
+  if (drive.get_checked_state().label == expected) return TapeFinding{};
   FTA_TRY(drive.locate(0));
   const Result<Label> label = read_label(drive.make_source());
   if (!label) {
@@ -28,22 +28,22 @@ Result<TapeFinding> check_label(Drive& drive, const Label& expected, const catal
     return TapeFinding{Kind::loss,
                        fmt::format("the label has generation {}, expected {}", label->generation, tape.generation)};
   }
-  drive.checked_state() = {*label, kLabelBytes};
+  drive.get_checked_state() = {*label, kLabelBytes};
   return TapeFinding{};
 }
 
 Result<TapeFinding> check_last_trailer(Drive& drive, const catalog::MountedTape& mounted) {
   const int64_t end_position = mounted.tape.end_position;
-  if (end_position <= kLabelBytes || drive.checked_state().end_position == end_position) return TapeFinding{};
+  if (end_position <= kLabelBytes || drive.get_checked_state().end_position == end_position) return TapeFinding{};
   FTA_TRY(drive.locate(end_position - kTrailerBytes));
   const Result<FileHeader> trailer = read_trailer(drive.make_source());
   if (!trailer && trailer.error().code != ErrorCode::corrupt) return tl::unexpected(trailer.error());
   if (!trailer || trailer->file_id != mounted.last_file_id) {
     return TapeFinding{trailer ? Kind::loss : Kind::unreadable,
                        fmt::format("no trailer of file {} ends at position {}", mounted.last_file_id, end_position),
-                       get_intact_length(end_position - 1, drive.device().read_memory(), mounted.tape)};
+                       get_intact_length(end_position - 1, drive.get_device().read_memory(), mounted.tape)};
   }
-  drive.checked_state().end_position = end_position;
+  drive.get_checked_state().end_position = end_position;
   return TapeFinding{};
 }
 
@@ -70,13 +70,13 @@ int64_t get_intact_length(int64_t limit, const std::optional<CartridgeMemory>& m
 Result<TapeFinding> check_tape(Drive& drive, const std::string& cluster_id, const catalog::MountedTape& mounted,
                                bool will_write) {
   const catalog::TapeInfo& tape = mounted.tape;
-  const std::optional<CartridgeMemory> memory = drive.device().read_memory();
+  const std::optional<CartridgeMemory> memory = drive.get_device().read_memory();
   if (auto conflict = memory ? find_catalog_conflict(*memory, cluster_id, tape) : std::nullopt) {
     return TapeFinding{Kind::catalog_conflict, *conflict};
   }
   TapeFinding finding = FTA_TRY(check_label(drive, {cluster_id, tape.tape_id, tape.generation}, tape));
   if (finding.kind != Kind::sound) return finding;
-  if (const int64_t end_of_data = FTA_TRY(drive.device().get_end_of_data()); end_of_data < tape.end_position) {
+  if (const int64_t end_of_data = FTA_TRY(drive.get_device().get_end_of_data()); end_of_data < tape.end_position) {
     return TapeFinding{Kind::loss, fmt::format("the tape has {} of {} bytes", end_of_data, tape.end_position),
                        get_intact_length(end_of_data, memory, tape)};
   }

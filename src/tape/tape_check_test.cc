@@ -57,7 +57,7 @@ TEST_F(TapeCheckTest, UnrecordedTailAndReclaimedTapeAreSound) {
 }
 
 TEST_F(TapeCheckTest, CatalogBehindTheMemoryIsAConflict) {
-  ASSERT_TRUE(drive.device().write_memory({label, tape.end_position}));
+  ASSERT_TRUE(drive.get_device().write_memory({label, tape.end_position}));
   tape.end_position = first_end_position;
   EXPECT_EQ(find_problem().kind, Kind::catalog_conflict);
 }
@@ -81,12 +81,12 @@ TEST_F(TapeCheckTest, OldGenerationLosesEverything) {
 TEST_F(TapeCheckTest, ShortTapeIsIntactOnlyUpToItsMemory) {
   std::filesystem::resize_file(tape_path, tape.end_position - 1);
   EXPECT_EQ(find_problem().intact_length, tape.end_position - 1);
-  ASSERT_TRUE(drive.device().write_memory({label, first_end_position}));
+  ASSERT_TRUE(drive.get_device().write_memory({label, first_end_position}));
   EXPECT_EQ(find_problem().intact_length, first_end_position);
 }
 
 TEST_F(TapeCheckTest, OldDiskWithAnotherTailIsALossEvenForARead) {
-  ASSERT_TRUE(drive.device().write_memory({label, first_end_position}));
+  ASSERT_TRUE(drive.get_device().write_memory({label, first_end_position}));
   mounted.last_file_id = FileId{3};
   const TapeFinding finding = find_problem(false);
   EXPECT_EQ(finding.kind, Kind::loss);
@@ -96,7 +96,7 @@ TEST_F(TapeCheckTest, OldDiskWithAnotherTailIsALossEvenForARead) {
 TEST_F(TapeCheckTest, FlippedBitsAreUnreadable) {
   overwrite_byte(tape.end_position - 10);
   EXPECT_EQ(find_problem().kind, Kind::unreadable);
-  drive.checked_state() = {};
+  drive.get_checked_state() = {};
   overwrite_byte(20);
   const TapeFinding finding = find_problem();
   EXPECT_EQ(finding.kind, Kind::unreadable);

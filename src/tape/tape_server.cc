@@ -68,12 +68,12 @@ class RunningTapeServer final : public TapeServer {
       sync_requested_.wait_for(lock, stop, Seconds(interval_s - kMinSyncIntervalS), [&] { return is_sync_requested_; });
       is_sync_requested_ = false;
     }
-    catalog::SyncDrives request{.incarnation = context_.membership.incarnation()};
+    catalog::SyncDrives request{.incarnation = context_.membership.get_incarnation()};
     for (const auto& [drive_id, worker] : workers_) {
-      const catalog::DriveStatus status = worker.drive().get_status();
+      const catalog::DriveStatus status = worker.get_drive().get_status();
       if (status.sequence_number != synced_sequence_numbers_[drive_id]) request.statuses.push_back(status);
     }
-    const Result<std::vector<catalog::MountOrder>> orders = context_.catalog().call(request);
+    const Result<std::vector<catalog::MountOrder>> orders = context_.get_catalog().call(request);
     if (!orders) {
       spdlog::warn("cannot synchronize the drives, retrying: {}", orders.error().message);
       sleep_for(context_.config.settings.heartbeat_interval_s, stop);
@@ -91,10 +91,11 @@ class RunningTapeServer final : public TapeServer {
     std::map<std::string, double> counters;
     int faulty_count = 0;
     for (const auto& [drive_id, worker] : workers_) {
-      worker.drive().add_counters(counters);
-      if (!worker.drive().get_status().is_faulty) continue;
+      worker.get_drive().add_counters(counters);
+      if (!worker.get_drive().get_status().is_faulty) continue;
       ++faulty_count;
-      report.alarms.push_back(fmt::format("drive {} is out of service after repeated errors", worker.drive().name()));
+      report.alarms.push_back(
+          fmt::format("drive {} is out of service after repeated errors", worker.get_drive().get_drive_name()));
     }
     faulty_drives_.Set(faulty_count);
     for (const auto& [key, value] : counters) {
@@ -145,7 +146,7 @@ Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context
                       context.node.library);
   }
   FTA_TRY(create_synced_directories(library->directory));
-  catalog::RegisterDrives request{.incarnation = context.membership.incarnation(),
+  catalog::RegisterDrives request{.incarnation = context.membership.get_incarnation(),
                                   .library = library->name,
                                   .failure_domain = library->failure_domain,
                                   .pool = library->pool,
@@ -154,7 +155,7 @@ Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context
   for (int index = 0; index < context.node.drive_count; ++index) {
     request.drive_names.push_back(get_drive_name(context.node, index));
   }
-  const auto registration = FTA_TRY(retry_while_unavailable([&] { return context.catalog().call(request); }));
+  const auto registration = FTA_TRY(retry_while_unavailable([&] { return context.get_catalog().call(request); }));
   FTA_TRY(retry_while_unavailable([&] { return scan_library(context, *library); }));
   context.add_json_route<node::AuditRequest>(
       node::kAuditPath, auth::Permission::internal,

@@ -19,7 +19,7 @@ Status record_batch(const Mount& mount, const catalog::RecordSegments& batch) {
   FTA_TRY(mount.call(batch));
   if (is_relabel) FTA_FAULT_POINT("relabel.after_record");
   if (!batch.segments.empty()) FTA_FAULT_POINT("archive.after_record");
-  return mount.drive.device().write_memory({mount.get_label(), batch.end_position});
+  return mount.drive.get_device().write_memory({mount.get_label(), batch.end_position});
 }
 
 class WriteSession {
@@ -30,7 +30,7 @@ class WriteSession {
         batch_{mount.order.mount_id, mount.mounted.tape.generation, mount.mounted.tape.end_position,
                mount.mounted.tape.end_position} {}
 
-  Status run() {
+  Status run_session() {
     FTA_TRY(move_to_end());
     std::optional<ArchiveFeed> feed;  // Destroyed last: a stalled read must not delay the record.
     if (mount_.order.kind == catalog::MountKind::write && !mount_.stop.stop_requested()) {
@@ -38,7 +38,7 @@ class WriteSession {
     }
     FTA_TRY(flush());
     FTA_TRY(wait_for_record());
-    drive_.checked_state() = {mount_.get_label(), batch_.end_position};
+    drive_.get_checked_state() = {mount_.get_label(), batch_.end_position};
     mount_.outcome.is_tail_erased = true;
     return {};
   }
@@ -58,10 +58,10 @@ class WriteSession {
   // Moves the head to the end of the last complete file, and erases what follows.
   Status discard_tail() {
     FTA_TRY(drive_.locate(batch_.end_position));
-    if (FTA_TRY(drive_.device().get_end_of_data()) == batch_.end_position) return {};
+    if (FTA_TRY(drive_.get_device().get_end_of_data()) == batch_.end_position) return {};
     if (batch_.end_position == 0) FTA_FAULT_POINT("relabel.before_erase");
     mark_unflushed();
-    return drive_.device().erase();
+    return drive_.get_device().erase();
   }
 
   Status write_files(ArchiveFeed& feed) {
@@ -112,7 +112,7 @@ class WriteSession {
       mount_.outcome.is_tape_full = true;
       return false;
     }
-    while (drive_.device().get_position() < end_position) {
+    while (drive_.get_device().get_position() < end_position) {
       FTA_TRY(mount_.check_not_revoked());
       if (!wait_for_records(file)) continue;
       Result<std::string> records = file.records.pop();
@@ -162,6 +162,6 @@ class WriteSession {
 
 }  // namespace
 
-Status run_write_session(Mount& mount) { return WriteSession(mount).run(); }
+Status run_write_session(Mount& mount) { return WriteSession(mount).run_session(); }
 
 }  // namespace fta::tape

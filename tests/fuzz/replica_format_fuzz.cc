@@ -38,7 +38,7 @@ void check_input(std::string_view input) {
   const bool is_damaged = length_change != 0 || !damage.empty();
   FTA_CHECK(reader || is_damaged);
   if (!reader) return;
-  FTA_CHECK(reader->record().size == size && reader->set_range(offset, length));
+  FTA_CHECK(reader->get_record().size == size && reader->set_range(offset, length));
   for (std::string_view expected = content.substr(offset, length); !expected.empty();) {
     const auto part = reader->read();
     FTA_CHECK(part ? !part->empty() && expected.starts_with(*part) : is_damaged);

@@ -10,6 +10,6 @@ void check_input(std::string_view input) {
   const fta::auth::Principal principal{"user", *grants};
   for (const auto permission : {Permission::read, Permission::create, Permission::modify, Permission::stage,
                                 Permission::poll, Permission::stat}) {
-    for (const char* path : {"/", "/other", "/base2"}) FTA_CHECK(!principal.allows(permission, path));
+    for (const char* path : {"/", "/other", "/base2"}) FTA_CHECK(!principal.has_permission(permission, path));
   }
 }

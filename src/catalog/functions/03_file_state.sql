@@ -15,7 +15,7 @@ SELECT segments.*, tape.name tape_name, tape.library_id, tape.is_repacking,
 FROM segments, LATERAL (SELECT * FROM tapes WHERE tape_id = segments.tape_id OFFSET 0) tape;
 
 -- A query pays only for the columns that it evaluates, and a fraction of what a function call for each row costs.
-CREATE VIEW file_facts AS
+CREATE VIEW file_conditions AS
 SELECT *,
        (SELECT pool_ids FROM storage_classes WHERE class_id = files.class_id) pool_ids,
        (SELECT count(*) FROM tape_copies WHERE file_id = files.file_id AND is_healthy) healthy_copy_count,
@@ -38,7 +38,7 @@ SELECT *, CASE WHEN size = 0 THEN 'none'
                WHEN is_archived AND has_all_copies THEN CASE WHEN is_on_disk THEN 'disk_and_tape' ELSE 'tape' END
                WHEN is_on_disk THEN 'disk'
                WHEN is_on_disk IS NULL AND healthy_copy_count = 0 THEN 'lost' ELSE 'unavailable' END locality
-FROM (SELECT *, healthy_copy_count = cardinality(pool_ids) has_all_copies FROM file_facts) facts;
+FROM (SELECT *, healthy_copy_count = cardinality(pool_ids) has_all_copies FROM file_conditions) facts;
 
 CREATE FUNCTION get_locality(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -180,7 +180,7 @@ BEGIN
 END $$;
 
 -- Books removed segments, given as parallel arrays, as dead bytes.
-CREATE FUNCTION book_dead_segments(tape_ids int[], sizes bigint[], deleted_at_s float8) RETURNS void
+CREATE FUNCTION record_dead_segments(tape_ids int[], sizes bigint[], deleted_at_s float8) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE total record;
 BEGIN

@@ -140,7 +140,7 @@ BEGIN
   WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids)
                    AND ((file_id, copy_number) IN (SELECT file_id, copy_number FROM unnest(live))) IS TRUE RETURNING file_id, tape_id)
   SELECT array_agg(tape_id) tape_ids, array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO replaced FROM removed;
-  PERFORM book_dead_segments(replaced.tape_ids, replaced.sizes, get_time());
+  PERFORM record_dead_segments(replaced.tape_ids, replaced.sizes, get_time());
   INSERT INTO segments (file_id, copy_number, tape_id, position, length)
   SELECT file_id, copy_number, mount.tape_id, position, length FROM unnest(live);
   UPDATE files SET is_archived = true

@@ -2,7 +2,7 @@
 
 CREATE VIEW invariant_violations (kind, subject, detail) AS
 WITH purged_files AS (SELECT unnest(file_ids) file_id FROM purge_queue),
-endangered_files AS MATERIALIZED (
+files_without_replica AS MATERIALIZED (
   SELECT file_id FROM files
   WHERE file_id IN (SELECT file_id FROM files WHERE NOT is_archived UNION ALL
                     SELECT file_id FROM segments JOIN tapes USING (tape_id) WHERE is_damaged OR intact_length IS NOT NULL)),
@@ -33,7 +33,7 @@ FROM required_copies required LEFT JOIN segments USING (file_id, copy_number) LE
 WHERE CASE WHEN tapes.pool_id IS DISTINCT FROM required.pool_id AND (is_archived OR job.file_id IS NULL)
            THEN get_path(required.file_id) IS NOT NULL END
 UNION ALL
-SELECT 'lost_file', file_id::text, get_path(file_id) || ' has no replica and no healthy tape copy' FROM endangered_files
+SELECT 'lost_file', file_id::text, get_path(file_id) || ' has no replica and no healthy tape copy' FROM files_without_replica
 WHERE get_locality(file_id) = 'lost' AND get_path(file_id) IS NOT NULL
 UNION ALL
 SELECT 'tape_totals', name, format('it records %s files, %s bytes and the end %s; its segments are %s, %s and %s', live_file_count,

@@ -12,7 +12,7 @@ BEGIN
   WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids) RETURNING file_id, tape_id)
   SELECT array_agg(tape_id), array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) INTO tape_ids, sizes FROM removed;
   DELETE FROM files WHERE file_id = ANY (file_ids);
-  PERFORM book_dead_segments(tape_ids, sizes, deleted_at_s);
+  PERFORM record_dead_segments(tape_ids, sizes, deleted_at_s);
   DELETE FROM archive_jobs WHERE file_id = ANY (file_ids);
 END $$;
 
