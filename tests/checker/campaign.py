@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 
+from fault_schedule import FaultSchedule
 from history import Record, Violation
 from seeded_run import run_seed
 from standalone import format_violations
@@ -30,14 +31,15 @@ def can_create_namespaces() -> bool:
 def run_seed_in_subprocess(seed: int, options: argparse.Namespace, is_isolated: bool) -> Record:
     directory = pathlib.Path(tempfile.mkdtemp(prefix=f"{options.prefix}{seed}-"))
     directory.chmod(0o755)
-    arguments = [seed, str(directory), options.duration_s, not options.no_faults, is_isolated]
+    arguments = [seed, str(directory), options.duration_s, options.faults, not options.no_faults, is_isolated]
     process = subprocess.run(["unshare", "--net"] * is_isolated + [sys.executable, __file__, "--run-seed",
                              json.dumps(arguments)], capture_output=True, text=True)
     result: Record = json.loads(process.stdout) if process.returncode == 0 else {
         "faults": {}, "outcomes": {}, "violations": [["checker_error", process.stderr[-1500:]]]}
     if result["violations"] or options.keep:
         (directory / "result.json").write_text(json.dumps(result, indent=1))
-        for path in [*directory.glob("catalog-*/catalog-*/etcd"), *directory.glob("*/*.old")]:
+        for path in [*directory.glob("catalog-*/catalog-*/etcd"), *directory.glob("*/*.old"),
+                     *directory.glob("*/*.first")]:
             shutil.rmtree(path)
     else:
         shutil.rmtree(directory)
@@ -57,14 +59,15 @@ def main() -> int:
     parser.add_argument("--seeds", type=parse_seeds, default=[1], help="such as 1-20 or 3,7")
     parser.add_argument("--parallel", type=int, default=4, help="clusters at once; each takes about 1 GB of disk")
     parser.add_argument("--duration-s", type=float, default=120, help="of the faults in each seed")
+    parser.add_argument("--faults", default="", metavar="REGEX", help="selects faults by name, such as catalog|cluster")
     parser.add_argument("--no-faults", action="store_true")
     parser.add_argument("--keep", action="store_true", help="also keeps the directories of passing seeds")
     parser.add_argument("--prefix", default="fta-seed-", help="of the directories, in $TMPDIR")
     parser.add_argument("--run-seed", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.run_seed:
-        seed, directory, *arguments = options.run_seed
-        print(json.dumps(run_seed(seed, pathlib.Path(directory), *arguments)))
+        seed, directory, duration_s, fault_pattern, *arguments = options.run_seed
+        print(json.dumps(run_seed(seed, pathlib.Path(directory), FaultSchedule(duration_s, fault_pattern), *arguments)))
         return 0
     if not (is_isolated := can_create_namespaces()):
         print("no partitions: they need root, network namespaces and nftables")

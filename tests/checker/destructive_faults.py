@@ -1,18 +1,17 @@
 """Faults that destroy one copy of some data. The next one waits until the cluster has repaired the previous one."""
 
 import functools
-import pathlib
 import random
 import shutil
-import subprocess
 import time
 from typing import Callable
 
+from cluster import Cluster
 from history import wait_until
 from injector import Injector
-from simulated_cluster import LIBRARIES, NODE_HOSTS, list_nodes
-from storage import list_replica_paths
-from transient_faults import choose_node
+from node_state import CATALOG_DETAILS
+from simulated_cluster import LIBRARIES, NODE_HOSTS, SimulatedCluster
+from storage import flip_bit, list_replica_paths, restore_snapshot, take_snapshot
 
 # Transient faults continue during a repair.
 REPAIR_TIMEOUT_S = 150
@@ -26,43 +25,31 @@ def replace_disk(role: str, age: str, injector: Injector, generator: random.Rand
     """`age` is "empty" or "old". An old disk is a snapshot of the paused nodes from some seconds earlier."""
     cluster = injector.cluster
     library = choose_library(generator) if role == "library" else None
-    nodes = LIBRARIES[library] if library else [choose_node(injector, generator, role)]
+    nodes = LIBRARIES[library] if library else [injector.choose_node(generator, role)]
     directories = [*map(cluster.get_data_directory, nodes)]
     if library:
-        directories.append(cluster.get_library_directory(library))
+        directories.append(cluster.get_library_directories()[library])
     if age == "old":
         with injector.reserve_nodes(nodes), injector.pause_nodes(nodes):
             for directory in directories:
-                subprocess.run(["cp", "-a", "--sparse=always", directory, f"{directory}.old"], check=True)
+                take_snapshot(directory, directory.with_suffix(".old"))
         time.sleep(generator.uniform(2, 10))
     with injector.reserve_nodes(nodes):
-        fault_id = injector.record_fault(f"{age}_disk_{role}", nodes, library=library)
+        fault_id = injector.record_fault(f"{age}_disk_{role}", nodes, library=library,
+                                         has_replica_damage=role == "buffer")
         with injector.kill_nodes(nodes):
             for directory in directories:
-                shutil.rmtree(directory)
                 if age == "old":
-                    pathlib.Path(f"{directory}.old").rename(directory)
+                    restore_snapshot(directory, directory.with_suffix(".old"))
                 else:
+                    shutil.rmtree(directory)
                     directory.mkdir()
     return fault_id
 
 
-def flip_bit(path: pathlib.Path, fraction: float) -> bool:
-    """Returns False if the cluster has removed or emptied `path` meanwhile."""
-    try:
-        with path.open("r+b", buffering=0) as file:
-            offset = file.seek(int(file.seek(0, 2) * fraction))
-            if byte := file.read(1):
-                file.seek(offset)
-                file.write(bytes([byte[0] ^ 0x10]))
-            return bool(byte)
-    except FileNotFoundError:
-        return False
-
-
 def corrupt_replicas(injector: Injector, generator: random.Random) -> int | None:
-    node = choose_node(injector, generator, "buffer")
-    fault_id = injector.record_fault("flipped_bits_replica", [node])
+    node = injector.choose_node(generator, "buffer")
+    fault_id = injector.record_fault("flipped_bits_replica", [node], has_replica_damage=True)
     paths = list_replica_paths(injector.cluster.get_data_directory(node))
     if not sum(flip_bit(path, generator.random()) for path in paths[::3]):
         injector.client.recorder.append("not_reached", fault_id=fault_id)
@@ -71,7 +58,7 @@ def corrupt_replicas(injector: Injector, generator: random.Random) -> int | None
 
 def damage_tape(kind: str, injector: Injector, generator: random.Random) -> int | None:
     library = choose_library(generator)
-    paths = [path for path in sorted(injector.cluster.get_library_directory(library).glob("*.tape"))
+    paths = [path for path in sorted(injector.cluster.get_library_directories()[library].glob("*.tape"))
              if path.stat().st_size > 10_000]
     if not paths:
         return None
@@ -89,9 +76,9 @@ def damage_tape(kind: str, injector: Injector, generator: random.Random) -> int 
 
 def corrupt_at_point(role: str, point: str, injector: Injector, generator: random.Random) -> int | None:
     """A read error is here because the cluster may discard the copy that it cannot read."""
-    node = choose_node(injector, generator, role)
+    node = injector.choose_node(generator, role)
     with injector.reserve_nodes([node]):
-        fault_id = injector.record_fault(point.replace(".", "_"), [node],
+        fault_id = injector.record_fault(point.replace(".", "_"), [node], has_replica_damage=role == "buffer",
                                          library=NODE_HOSTS[node] if role == "tape" else None)
         if not injector.trigger_fault_point(node, point, "error", generator.uniform(0.5, 3)):
             injector.client.recorder.append("not_reached", fault_id=fault_id)
@@ -100,12 +87,13 @@ def corrupt_at_point(role: str, point: str, injector: Injector, generator: rando
 
 def wait_until_repaired(injector: Injector) -> str | None:
     """Returns None once every file has its full redundancy again, or else what was last missing."""
+    cluster = injector.cluster
     evidence: object = None
 
     def are_members_current() -> bool:
         nonlocal evidence
-        evidence = details = [injector.cluster.describe_node(node)["detail"] for node in list_nodes("catalog")]
-        return sorted(details) == ["primary", "standby", "standby"]
+        evidence = details = [cluster.describe_node(node)["detail"] for node in cluster.list_nodes("catalog")]
+        return sorted(details) == CATALOG_DETAILS
 
     def is_audit_clean() -> bool:
         nonlocal evidence
@@ -118,19 +106,26 @@ def wait_until_repaired(injector: Injector) -> str | None:
         return bool(status and not status["tape"]["damaged_copy_count"] and
                     (status["buffer"]["oldest_unarchived_age_s"] or 0) < time.monotonic() - start_s)
 
-    is_repaired = (wait_until(are_members_current, REPAIR_TIMEOUT_S, 1) and
-                   wait_until(is_audit_clean, REPAIR_TIMEOUT_S, 1) and
-                   wait_until(functools.partial(are_earlier_files_archived, time.monotonic()), REPAIR_TIMEOUT_S, 1))
+    def wait_for_step(predicate: Callable[[], bool]) -> bool:
+        return wait_until(lambda: injector.client.abort_event.is_set() or predicate(), REPAIR_TIMEOUT_S, 1)
+
+    is_repaired = (wait_for_step(are_members_current) and wait_for_step(is_audit_clean) and
+                   wait_for_step(functools.partial(are_earlier_files_archived, time.monotonic())))
     return None if is_repaired else str(evidence)
 
 
-# Each returns the id of its fault, or None if there was nothing to damage.
-DESTRUCTIVE_FAULTS: dict[str, Callable[[Injector, random.Random], int | None]] = {
-    **{f"{age}_disk_{role}": functools.partial(replace_disk, role, age)
-       for role in ("buffer", "library", "catalog") for age in ("empty", "old")},
-    "flipped_bits_replica": corrupt_replicas,
-    **{kind: functools.partial(damage_tape, kind) for kind in ("flipped_bit_tape", "truncated_tape", "missing_tape")},
-    **{point: functools.partial(corrupt_at_point, role, point) for role, point in [
-        ("buffer", "disk.read_error"), ("tape", "drive.read_error"), ("tape", "drive.corrupt_read"),
-        ("tape", "drive.corrupt_write")]},
-}
+def list_destructive_faults(cluster: Cluster) -> dict[str, Callable[[Injector, random.Random], int | None]]:
+    """Each returns the id of its fault, or None if there was nothing to damage."""
+    faults: dict[str, Callable[[Injector, random.Random], int | None]] = {
+        f"{age}_disk_{role}": functools.partial(replace_disk, role, age)
+        for role in ("buffer", "catalog") for age in ("empty", "old")}
+    faults["flipped_bits_replica"] = corrupt_replicas
+    # Only settings.toml makes the cluster verify and rewrite its tapes within a run.
+    if isinstance(cluster, SimulatedCluster):
+        faults |= {f"{age}_disk_library": functools.partial(replace_disk, "library", age) for age in ("empty", "old")}
+        faults |= {kind: functools.partial(damage_tape, kind)
+                   for kind in ("flipped_bit_tape", "truncated_tape", "missing_tape")}
+        faults |= {point: functools.partial(corrupt_at_point, role, point) for role, point in [
+            ("buffer", "disk.read_error"), ("tape", "drive.read_error"), ("tape", "drive.corrupt_read"),
+            ("tape", "drive.corrupt_write")]}
+    return faults

@@ -1,9 +1,11 @@
 """The checks of the state that final_state.py recorded, and of the tapes and replicas that storage.py found."""
 
+import collections
 from typing import Iterator
 
 from history import (TAPE_COPY_COUNT, Record, Violation, generate_content, hash_bytes, select_events,
                      select_operations)
+from node_state import check_nodes
 from recording_client import has_status
 from versions import Versions
 
@@ -45,8 +47,11 @@ def check_storage(files: dict[str, Record], versions: Versions, summaries: list[
         for kind, expected, found in stored:
             if found.get("file_id") != entry["file_id"] or "error" in found or (hashes and found["sha1"] not in hashes):
                 yield Violation(kind, f"{path} (file {entry['file_id']}): expected {expected}, found {found}")
+    orphans_by_tape = collections.defaultdict(list)
+    for (name, _), segment in segments.items():
+        orphans_by_tape[name].append(segment["file_id"])
     for tape in tapes:
-        orphans = [segment["file_id"] for (name, _), segment in segments.items() if name == tape["name"]]
+        orphans = orphans_by_tape[tape["name"]]
         # An injected fault can damage the label of a tape that holds nothing else.
         if orphans or ("error" in tape and tape["size"] > LABEL_BYTES):
             yield Violation("orphan_on_tape", f"{tape['name']} has the files {orphans}; {tape.get('error', '')}")
@@ -55,6 +60,8 @@ def check_storage(files: dict[str, Record], versions: Versions, summaries: list[
 
 
 def check_final_state(history: list[Record], versions: Versions, summaries: list[Record]) -> Iterator[Violation]:
+    if summaries:
+        yield from check_nodes(summaries)
     if not (states := select_events(history, "final_state")):
         yield Violation("unavailable", "the history has no final state")
         return

@@ -4,6 +4,7 @@ All faults must have ended. The checks are in final_checks.py.
 """
 
 import concurrent.futures
+import functools
 import pathlib
 import time
 from typing import Any, Iterator
@@ -12,7 +13,7 @@ from final_checks import list_unsettled_values
 from history import Record, wait_until
 from recording_client import RecordingClient, Request, create_json_request, has_status
 from storage import list_replica_paths
-from workload import Workload, evict_files, stat_file
+from workload import Workload, create_stat_request, evict_files, stat_file
 
 LIST_PAGE_SIZE = 1000
 UNLINK_BOUND_S = 10
@@ -45,7 +46,7 @@ def list_files(client: RecordingClient, directory: str) -> Iterator[tuple[str, R
 def observe_cluster(client: RecordingClient) -> Record:
     metrics = {}
     for endpoint in client.endpoints:
-        lines = client.send(Request("GET", "/metrics"), endpoint).get("text", "").splitlines()
+        lines = client.send(Request("GET", "/metrics", endpoint=endpoint)).get("text", "").splitlines()
         metrics[endpoint] = {line.split()[0]: float(line.split()[1]) for line in lines
                              if line.startswith("fta_buffer_node_")}
     return {"status": fetch_required_json(client, Request("GET", "/api/admin/status")), "metrics": metrics}
@@ -79,6 +80,8 @@ def read_back(client: RecordingClient, path: str, deadline_s: float) -> None:
 def record_final_state(workload: Workload, timeout_s: float, local_directories: list[pathlib.Path]) -> None:
     """`timeout_s` limits each wait. `local_directories` contain the buffer nodes that are on this machine."""
     client = workload.client
+    if client.abort_event.is_set():
+        return
     try:
         client.recorder.append("idle")
         for request_id in workload.repeated_stage_ids:
@@ -99,9 +102,12 @@ def record_final_state(workload: Workload, timeout_s: float, local_directories: 
             deadline_s = time.monotonic() + timeout_s
             list(pool.map(lambda path: read_back(client, path, deadline_s), paths))
             wait_until_settled(client, timeout_s)
-            stats = list(pool.map(lambda path: stat_file(client, path), entries))
-        client.recorder.append(
-            "final_state", **observe_cluster(client), audit=client.fetch_audit(),
-            files={stat["path"]: stat["result"]["json"] for stat in stats if has_status(stat["result"], 200)})
+            stats = list(pool.map(lambda path: stat_file(client, path), paths))
+            files = {stat["path"]: stat["result"]["json"] for stat in stats if has_status(stat["result"], 200)}
+            # The files of another workload are not in the model, but their copies are checked too.
+            other_paths = list(entries.keys() - set(paths))
+            other_requests = map(create_stat_request, other_paths)
+            files.update(zip(other_paths, pool.map(functools.partial(fetch_required_json, client), other_requests)))
+        client.recorder.append("final_state", **observe_cluster(client), audit=client.fetch_audit(), files=files)
     except Unavailable as error:
         client.recorder.report("unavailable", str(error))

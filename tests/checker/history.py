@@ -24,13 +24,13 @@ class Recorder:
     """Appends records to a history file. Thread-safe."""
 
     def __init__(self, path: pathlib.Path) -> None:
-        self._path = path
+        self.path = path
         self._lock = threading.Lock()
         path.write_text("")
 
     def append(self, event: str, **fields: Any) -> None:
         line = json.dumps({"event": event, "time_s": time.monotonic(), **fields})
-        with self._lock, self._path.open("a") as output:
+        with self._lock, self.path.open("a") as output:
             output.write(line + "\n")
 
     def report(self, kind: str, detail: str) -> None:

@@ -22,6 +22,7 @@ DOCUMENTED_STATUSES = {
     "poll": {200, 503}, "cancel": {200, 503}, "release": {200, 503}, "evict": {200, 503},
     "delete_request": {200, 404, 503},
 }
+CATALOG_DEPENDENT_STATUSES = (200, 201, 204, 206, 307, 404, 409, 412, 416)
 ARCHIVED_LOCALITIES = ("TAPE", "DISK_AND_TAPE")
 
 
@@ -124,17 +125,51 @@ def check_evictions(history: list[Record]) -> Iterator[Violation]:
             yield Violation("evicted_in_use", f"no concurrent change explains {read}")
 
 
-def list_damaged_libraries(history: list[Record], start_s: float, end_s: float) -> set[str]:
-    """Returns the libraries with injected damage that was not yet repaired. "*" stands for any library."""
+def list_unrepaired_faults(history: list[Record], start_s: float, end_s: float) -> list[Record]:
     repair_times_s = {repair["fault_id"]: repair["time_s"] for repair in select_events(history, "repaired")}
-    return {fault["library"] for fault in select_events(history, "fault") if fault.get("library") and
-            fault["time_s"] < end_s and repair_times_s.get(fault["fault_id"], math.inf) > start_s}
+    return [fault for fault in select_events(history, "fault")
+            if fault["time_s"] < end_s and repair_times_s.get(fault["fault_id"], math.inf) > start_s]
+
+
+def check_pins(history: list[Record]) -> Iterator[Violation]:
+    for probe in select_events(history, "pin_probe"):
+        if not probe["is_on_disk"] and not any(fault.get("has_replica_damage") for fault in list_unrepaired_faults(
+                history, probe["start_s"], probe["time_s"])):
+            yield Violation("evicted_in_use", f"no disk holds the pinned file: {probe}")
+
+
+def find_window_violation(window: Record, operation: Record, attempt: Record) -> str | None:
+    """`attempt` has started within `window`. rule_probes.py creates the windows."""
+    has_ended = attempt["end_s"] < window["time_s"]
+    if window["kind"] == "no_standby" and has_ended and attempt["status"] in CATALOG_DEPENDENT_STATUSES:
+        return "unreplicated_answer"
+    # A later attempt can return the outcome of an earlier one.
+    if (window["kind"] == "one_disk" and has_ended and operation["kind"] == "put" and operation["size"] and
+            attempt is operation["attempts"][0] and has_status(attempt, 201)):
+        return "acknowledged_without_replicas"
+    if (window["kind"] == "held_read" and not has_ended and operation["kind"] == "get" and
+            operation["path"] == window["path"] and has_status(attempt, 200) and
+            attempt["headers"]["etag"] == window["etag"]):
+        return "read_after_delete"
+    return None
+
+
+def check_windows(history: list[Record]) -> Iterator[Violation]:
+    operations = select_events(history, "operation")
+    for window in select_events(history, "window"):
+        for operation in operations:
+            for attempt in operation["attempts"]:
+                if window["start_s"] < attempt["start_s"] < window["time_s"] and (
+                        kind := find_window_violation(window, operation, attempt)):
+                    yield Violation(kind, f"during {window}: {operation}")
 
 
 def check_archived_claims(history: list[Record], versions: Versions) -> Iterator[Violation]:
     faults = select_events(history, "fault") + select_events(history, "repaired")
     for probe in select_events(history, "archive_probe"):
-        entry, damaged = probe["entry"], list_damaged_libraries(faults, probe["start_s"], probe["time_s"])
+        entry = probe["entry"]
+        damaged = {fault["library"] for fault in list_unrepaired_faults(faults, probe["start_s"], probe["time_s"])
+                   if fault.get("library")}  # "*" stands for any library.
         is_archived = entry["locality"].upper() in ARCHIVED_LOCALITIES or (
             probe["locality"] in ARCHIVED_LOCALITIES and not damaged)
         libraries = {copy["library"] for copy in entry["tape_copies"] if copy["is_healthy"]}
@@ -175,10 +210,10 @@ def check_reclaim_deadline(history: list[Record], versions: Versions) -> Iterato
 
 
 def check_history(history: list[Record], summaries: list[Record]) -> list[Violation]:
-    """`summaries` come from storage.summarize_storage and must cover every machine; none skips those checks."""
+    """`summaries` describe storage and nodes, and must cover every machine; none skips those checks."""
     versions = Versions(history)
     return [*(Violation(record["kind"], record["detail"]) for record in select_events(history, "violation")),
             *check_linearizability(history, versions), *check_bytes(history, versions), *check_refusals(history),
             *check_idempotency(history), *check_evictions(history), *check_archived_claims(history, versions),
-            *check_losses(history), *check_reclaim_deadline(history, versions),
-            *check_final_state(history, versions, summaries)]
+            *check_pins(history), *check_windows(history), *check_losses(history),
+            *check_reclaim_deadline(history, versions), *check_final_state(history, versions, summaries)]

@@ -2,27 +2,58 @@
 
 import contextlib
 import itertools
+import pathlib
 import random
 import threading
 import time
 from typing import Iterator
 
+from cluster import Cluster
 from history import wait_until
-from recording_client import RecordingClient, Request
-from simulated_cluster import NODE_HOSTS, SimulatedCluster
+from recording_client import Request
+from workload import Workload
 
 REACH_TIMEOUT_S = 3
+# After an outage of this length no fault starts: a further restart could release a member that is stuck.
+MAX_OUTAGE_WITH_FAULTS_S = 30
 
 
 class Injector:
     """Thread-safe. Faults overlap, but not on one node."""
 
-    def __init__(self, cluster: SimulatedCluster, client: RecordingClient) -> None:
+    def __init__(self, cluster: Cluster, workload: Workload) -> None:
         self.cluster = cluster
-        self.client = client
+        self.workload = workload
+        self.client = workload.client
         self.stop_event = threading.Event()
-        self._locks = {node: threading.Lock() for node in NODE_HOSTS}
+        self._is_suspended = False
+        self._locks = {node: threading.Lock() for node in cluster.list_nodes()}
         self._fault_ids = itertools.count(1)
+
+    def wait_until_fault_allowed(self) -> bool:
+        """Returns False if the faults have ended."""
+        while not self.stop_event.is_set() and not self.client.abort_event.is_set():
+            if not self._is_suspended and self.client.get_outage_s() < MAX_OUTAGE_WITH_FAULTS_S:
+                return True
+            time.sleep(0.25)
+        return False
+
+    @contextlib.contextmanager
+    def suspend_faults(self) -> Iterator[None]:
+        """Waits for the faults in progress, and lets another program stop nodes."""
+        self._is_suspended = True
+        try:
+            with self._lock_nodes(list(self._locks)):
+                yield
+        finally:
+            self._is_suspended = False
+
+    def choose_node(self, generator: random.Random, role: str, leader_probability: float = 0.7) -> str:
+        nodes = self.cluster.list_nodes(role)
+        generator.shuffle(nodes)
+        if generator.random() < leader_probability and role in ("catalog", "scheduler"):
+            return next((node for node in nodes if self.cluster.describe_node(node)["is_leader"]), nodes[0])
+        return nodes[0]
 
     def record_fault(self, kind: str, targets: list[str], **details: object) -> int:
         fault_id = next(self._fault_ids)
@@ -33,9 +64,7 @@ class Injector:
     @contextlib.contextmanager
     def reserve_nodes(self, nodes: list[str]) -> Iterator[None]:
         """Reports and restarts a node that has exited without a fault."""
-        with contextlib.ExitStack() as stack:
-            for node in sorted(nodes):
-                stack.enter_context(self._locks[node])
+        with self._lock_nodes(nodes):
             for node in nodes:
                 if not self.cluster.is_running(node):
                     self.client.recorder.report("unexpected_exit", f"{node} is not running")
@@ -58,12 +87,12 @@ class Injector:
         finally:
             self.cluster.change_nodes("resume", nodes)
 
-    def trigger_fault_point(self, node: str, name: str, action: str, hold_s: float,
-                            is_process_paused: bool = False) -> bool:
-        """Arms the point until `hold_s` after `node` reaches it. Returns whether it did within REACH_TIMEOUT_S."""
+    @contextlib.contextmanager
+    def arm_fault_point(self, node: str, name: str, action: str) -> Iterator[pathlib.Path]:
+        """Yields the marker file that exists once `node` has reached the point."""
         # A node may refuse to start on a failing disk. One that has started must keep running.
         may_exit = name.startswith("disk.") and self.client.send(
-            Request("GET", "/healthz", timeout_s=2), self.cluster.read_last_description(node)["url"]
+            Request("GET", "/healthz", timeout_s=2, endpoint=self.cluster.get_url(node))
         ).get("error") == "ConnectionRefusedError"
         path = self.cluster.get_data_directory(node) / "faults" / name
         marker = path.with_name(name + ".reached")
@@ -71,18 +100,31 @@ class Injector:
         marker.unlink(missing_ok=True)
         (temporary_path := path.with_name("new")).write_text(action)
         temporary_path.rename(path)
-        if wait_until(marker.exists, REACH_TIMEOUT_S, 0.05):
-            with self.pause_nodes([node]) if is_process_paused else contextlib.nullcontext():
-                time.sleep(hold_s)
+        yield marker
         path.unlink(missing_ok=True)  # A crash disarms its point.
         time.sleep(0.1)  # A thread can have read the action just before the unlink.
         if may_exit and marker.exists():
             self.cluster.change_nodes("kill", [node])
             self.cluster.change_nodes("start", [node])
+
+    def trigger_fault_point(self, node: str, name: str, action: str, hold_s: float,
+                            is_process_paused: bool = False) -> bool:
+        """Arms the point until `hold_s` after `node` reaches it. Returns whether it did within REACH_TIMEOUT_S."""
+        with self.arm_fault_point(node, name, action) as marker:
+            if wait_until(marker.exists, REACH_TIMEOUT_S, 0.05):
+                with self.pause_nodes([node]) if is_process_paused else contextlib.nullcontext():
+                    time.sleep(hold_s)
         return marker.exists()
+
+    @contextlib.contextmanager
+    def _lock_nodes(self, nodes: list[str]) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for node in sorted(nodes):
+                stack.enter_context(self._locks[node])
+            yield
 
 
 def draw_from_shuffled(generator: random.Random, names: list[str]) -> Iterator[str]:
     """Yields every name once before it repeats any, so that a short run has many kinds."""
-    while True:
+    while names:
         yield from generator.sample(names, len(names))

@@ -11,6 +11,7 @@ import itertools
 import json
 import random
 import socket
+import threading
 import time
 import urllib.parse
 import uuid
@@ -31,6 +32,7 @@ class Request:
     timeout_s: float = 15
     chunk_delay_s: float = 0  # Pause after each chunk of a file that is read.
     disconnect_after_bytes: int | None = None  # Of the body; the response is then not read.
+    endpoint: str | None = None  # By default a random one.
 
 
 def create_json_request(target: str, body: Record) -> Request:
@@ -77,17 +79,19 @@ class RecordingClient:
     def __init__(self, endpoints: list[str], token: str, recorder: Recorder) -> None:
         self.endpoints = endpoints
         self.recorder = recorder
+        self.abort_event = threading.Event()  # Set when the cluster stays down; ends all retries.
+        self._last_status_s = time.monotonic()
         self._token = token
         self._operation_ids = itertools.count(1)
 
-    def send(self, request: Request, endpoint: str | None = None) -> Record:
-        """Returns the record of one attempt, by default on a random endpoint. It has `error` if the exchange failed."""
+    def send(self, request: Request) -> Record:
+        """Returns the record of one attempt. It has `error` if the exchange failed."""
         is_signed = not request.target.startswith("/")
         url = urllib.parse.urlsplit(
-            request.target if is_signed else (endpoint or random.choice(self.endpoints)) + request.target)
+            request.target if is_signed else (request.endpoint or random.choice(self.endpoints)) + request.target)
         headers = {"Content-Length": str(len(request.body)), **request.headers}
         if not is_signed:
-            headers["Authorization"] = f"Bearer {self._token}"
+            headers.setdefault("Authorization", f"Bearer {self._token}")
         attempt: Record = {"endpoint": url.netloc, "start_s": time.monotonic(), "status": 0}
         connection_class = http.client.HTTPSConnection if url.scheme == "https" else http.client.HTTPConnection
         try:
@@ -109,12 +113,18 @@ class RecordingClient:
     def fetch_json(self, request: Request) -> Any:
         """Returns the body of the first 200 from any endpoint, or None. Records nothing."""
         for endpoint in random.sample(self.endpoints, len(self.endpoints)):
-            if has_status(attempt := self.send(request, endpoint), 200):
+            if has_status(attempt := self.send(dataclasses.replace(request, endpoint=endpoint)), 200):
                 return attempt["json"]
         return None
 
     def fetch_status(self) -> Any:
-        return self.fetch_json(Request("GET", "/api/admin/status", timeout_s=3))
+        if status := self.fetch_json(Request("GET", "/api/admin/status", timeout_s=3)):
+            self._last_status_s = time.monotonic()
+        return status
+
+    def get_outage_s(self) -> float:
+        """Returns the time since fetch_status last succeeded."""
+        return time.monotonic() - self._last_status_s
 
     def fetch_audit(self) -> Any:
         return self.fetch_json(
@@ -140,5 +150,6 @@ class RecordingClient:
         """Records and returns an operation, which is repeated for `retry_s` while its outcome is unknown."""
         operation = self.begin(kind, **arguments)
         while not self.attempt(operation, request) and time.monotonic() < operation["start_s"] + retry_s:
-            time.sleep(0.2)
+            if self.abort_event.wait(0.2):
+                break
         return self.finish(operation)

@@ -5,18 +5,16 @@ so that nftables can partition the hosts. Otherwise the hosts have loopback addr
 """
 
 import concurrent.futures
-import json
 import os
 import pathlib
 import random
 import subprocess
 from typing import Iterable
 
+from cluster import BIN_DIRECTORY, Cluster, get_role, run_command
 from fake_clocks import install_fake_clocks, remove_shared_memory
-from history import Record, wait_until
+from history import wait_until
 
-REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
-BIN_DIRECTORY = pathlib.Path(os.environ.get("FTA_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build/test/bin")).resolve()
 TAPES_PER_LIBRARY = 40
 FIRST_PORT = 7400
 
@@ -31,24 +29,9 @@ LIBRARIES = {"library-0": ["tape-0", "tape-1"], "library-1": ["tape-2", "tape-3"
 NODE_HOSTS = {node: host for host in HOSTS for node in LIBRARIES.get(host, [host])}
 
 
-def get_role(node: str) -> str:
-    return node.partition("-")[0]
-
-
-def list_nodes(role: str) -> list[str]:
-    return [node for node in NODE_HOSTS if get_role(node) == role]
-
-
-def run_command(*arguments: object, input_text: str | None = None) -> str:
-    result = subprocess.run(list(map(str, arguments)), input=input_text, capture_output=True, text=True, timeout=180)
-    if result.returncode:
-        raise RuntimeError(f"{arguments} exited with status {result.returncode}: {result.stderr}")
-    return result.stdout
-
-
-class SimulatedCluster:
+class SimulatedCluster(Cluster):
     def __init__(self, directory: pathlib.Path, is_isolated: bool, has_fake_clocks: bool) -> None:
-        self.directory = directory
+        super().__init__(directory)
         self.is_isolated = is_isolated
         self.has_fake_clocks = has_fake_clocks
         self._bin_directory = directory / "bin" if has_fake_clocks else BIN_DIRECTORY
@@ -58,20 +41,20 @@ class SimulatedCluster:
     def get_address(self, host: str) -> str:
         return f"{self._subnet}.{HOSTS.index(host) + 1}"
 
-    def get_data_directory(self, node: str) -> pathlib.Path:
-        return self.directory / NODE_HOSTS[node] / node
+    def get_launcher_directory(self, node: str) -> pathlib.Path:
+        return self.directory / NODE_HOSTS[node]
 
-    def get_library_directory(self, library: str) -> pathlib.Path:
-        return self.directory / library / library
+    def run_launcher(self, node: str, *arguments: object) -> str:
+        return self._run_launcher(NODE_HOSTS[node], *arguments, "--dir", self.get_launcher_directory(node))
 
-    def list_storage_directories(self) -> list[pathlib.Path]:
-        return [*map(self.get_data_directory, list_nodes("buffer")), *map(self.get_library_directory, LIBRARIES)]
+    def list_nodes(self, role: str | None = None) -> list[str]:
+        return [node for node in NODE_HOSTS if role in (None, get_role(node))]
 
-    def list_endpoints(self) -> list[str]:
-        return [f"http://{self.get_address(node)}:{FIRST_PORT}" for node in list_nodes("buffer")]
+    def list_machines(self) -> list[list[str]]:
+        return [[node for node, host in NODE_HOSTS.items() if host in hosts] for hosts in MACHINES.values()]
 
-    def read_token(self) -> str:
-        return str(json.loads((self.directory / "buffer-0/cluster.json").read_text())["admin_token"])
+    def get_library_directories(self) -> dict[str, pathlib.Path]:
+        return {library: self.directory / library / library for library in LIBRARIES}
 
     def start(self) -> None:
         """Returns when every node is ready."""
@@ -94,29 +77,6 @@ class SimulatedCluster:
             holder.communicate()
         if self.has_fake_clocks:
             remove_shared_memory(self._bin_directory)
-
-    def change_nodes(self, command: str, nodes: list[str]) -> None:
-        """Runs `fta cluster kill|start|pause|resume` for all `nodes` at once."""
-        with concurrent.futures.ThreadPoolExecutor(len(nodes)) as pool:
-            list(pool.map(lambda node: self._run_launcher(
-                NODE_HOSTS[node], command, node, "--dir", self.directory / NODE_HOSTS[node]), nodes))
-
-    def describe_node(self, node: str) -> Record:
-        host = NODE_HOSTS[node]
-        nodes = json.loads(self._run_launcher(host, "status", "--json", "--dir", self.directory / host))["nodes"]
-        return dict(next(description for description in nodes if description["name"] == node))
-
-    def read_last_description(self, node: str) -> Record:
-        """Unlike describe_node, this needs no answer from any node."""
-        nodes = json.loads((self.directory / NODE_HOSTS[node] / "cluster.json").read_text())["nodes"]
-        return dict(next(description for description in nodes if description["name"] == node))
-
-    def is_running(self, node: str) -> bool:
-        pid = self.read_last_description(node)["pid"]
-        try:
-            return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-        except (FileNotFoundError, ProcessLookupError):
-            return False
 
     def block_packets(self, table: str, sources: Iterable[str], destinations: Iterable[str]) -> None:
         addresses = ", ".join(map(self.get_address, sources))

@@ -2,8 +2,8 @@
 """Records and checks a history on any cluster with two tape copies, whose faults are injected by someone else.
 
     standalone.py record HISTORY --endpoints URL,URL --duration-s 120     on a client; the token is $BEARER_TOKEN
-    standalone.py summarize DIRECTORY... > SUMMARY                        then on each machine with a buffer or library
-    standalone.py check HISTORY [SUMMARY...]                              exit status 1 if there is a violation
+    standalone.py summarize DIRECTORY > SUMMARY                           then on each machine; DIRECTORY is its --dir
+    standalone.py check HISTORY SUMMARY...                                exit status 1 if there is a violation
 
 Every fault must have ended, and every node must have been started, by the end of --duration-s.
 """
@@ -14,14 +14,17 @@ import json
 import os
 import pathlib
 import sys
-import time
 
 from final_state import record_final_state
 from history import Record, Recorder, Violation, load_history, select_events, wait_until
 from history_checks import check_history
+from node_state import describe_nodes, is_recovered, list_fatal_log_lines
 from recording_client import RecordingClient
 from storage import summarize_storage
+from watchdog import watch_status
 from workload import Workload
+
+MEMBER_RECOVERY_TIMEOUT_S = 60
 
 
 def are_all_nodes_alive(client: RecordingClient) -> bool:
@@ -34,10 +37,18 @@ def record_history(options: argparse.Namespace) -> None:
     if not options.no_faults:
         client.recorder.append("fault", fault_id=0, kind="external", library="*")
     workload = Workload(client, options.seed, {})
-    workload.run(options.clients, lambda: time.sleep(options.duration_s))
-    if not wait_until(lambda: are_all_nodes_alive(client), options.settle_timeout_s):
+    with watch_status(client):
+        workload.run(options.clients, lambda: client.abort_event.wait(options.duration_s))
+    if not wait_until(lambda: client.abort_event.is_set() or are_all_nodes_alive(client), options.settle_timeout_s):
+        client.abort_event.set()
         client.recorder.report("unavailable", f"not all nodes are alive after {options.settle_timeout_s} s")
     record_final_state(workload, options.settle_timeout_s, [])
+
+
+def summarize_machine(directories: list[pathlib.Path]) -> Record:
+    wait_until(lambda: all(map(is_recovered, describe_nodes(directories[:1]))), MEMBER_RECOVERY_TIMEOUT_S, 1)
+    return {**summarize_storage(directories), "nodes": describe_nodes(directories[:1]),
+            "fatal_log_lines": list_fatal_log_lines(directories[:1])}
 
 
 def count_outcomes(history: list[Record]) -> dict[str, int]:
@@ -64,15 +75,16 @@ def main() -> int:
     record.add_argument("--seed", type=int, default=1)
     record.add_argument("--clients", type=int, default=10)
     record.add_argument("--no-faults", action="store_true", help="enables the checks that hold only without faults")
-    commands.add_parser("summarize").add_argument("directories", type=pathlib.Path, nargs="+")
+    commands.add_parser("summarize").add_argument(
+        "directories", type=pathlib.Path, nargs="+", help="the cluster directory, and then any storage outside it")
     check = commands.add_parser("check")
     check.add_argument("history", type=pathlib.Path)
-    check.add_argument("summaries", type=pathlib.Path, nargs="*")
+    check.add_argument("summaries", type=pathlib.Path, nargs="+")
     options = parser.parse_args()
     if options.command == "record":
         record_history(options)
     elif options.command == "summarize":
-        print(json.dumps(summarize_storage(options.directories)))
+        print(json.dumps(summarize_machine(options.directories)))
     else:
         history = load_history(options.history)
         violations = check_history(history, [json.loads(path.read_text()) for path in options.summaries])

@@ -1,8 +1,10 @@
-"""Parsers for tape files and replicas, written from docs/tape-format.md and docs/replica-format.md."""
+"""Reads and damages tape files and replicas. The parsers follow docs/tape-format.md and docs/replica-format.md."""
 
 import ctypes
 import pathlib
+import shutil
 import struct
+import subprocess
 import zlib
 from typing import BinaryIO, Iterable
 
@@ -107,3 +109,25 @@ def summarize_storage(directories: Iterable[pathlib.Path]) -> Record:
         summary["tapes"] += map(describe_tape, sorted(directory.glob("**/*.tape")))
         summary["replicas"] += map(describe_replica, list_replica_paths(directory))
     return summary
+
+
+def flip_bit(path: pathlib.Path, fraction: float) -> bool:
+    """Returns False if the cluster has removed or emptied `path` meanwhile."""
+    try:
+        with path.open("r+b", buffering=0) as file:
+            offset = file.seek(int(file.seek(0, 2) * fraction))
+            if byte := file.read(1):
+                file.seek(offset)
+                file.write(bytes([byte[0] ^ 0x10]))
+            return bool(byte)
+    except FileNotFoundError:
+        return False
+
+
+def take_snapshot(directory: pathlib.Path, snapshot_path: pathlib.Path) -> None:
+    subprocess.run(["cp", "-a", "--sparse=always", directory, snapshot_path], check=True)
+
+
+def restore_snapshot(directory: pathlib.Path, snapshot_path: pathlib.Path) -> None:
+    shutil.rmtree(directory)
+    snapshot_path.rename(directory)

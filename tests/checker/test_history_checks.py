@@ -90,8 +90,16 @@ def probe(segment, copy_count=2):
             "parsed_copies": [{**entry["tape_copies"][0], "segment": segment}]}
 
 
-def inject(time_s, library=None):
-    return {"event": "fault", "time_s": time_s, "fault_id": 1, "library": library}
+def inject(time_s, library=None, **fields):
+    return {"event": "fault", "time_s": time_s, "fault_id": 1, "library": library, **fields}
+
+
+def create_window(kind, start_s, end_s):
+    return {"event": "window", "kind": kind, "start_s": start_s, "time_s": end_s, "path": PATH, "etag": '"1"'}
+
+
+def probe_pin(is_on_disk):
+    return {"event": "pin_probe", "start_s": 5, "time_s": 6, "is_on_disk": is_on_disk}
 
 
 def list_violation_kinds(history, summaries=()):
@@ -139,6 +147,17 @@ HISTORIES = {
         [put(0, 1), inject(1), get(1, 1, body=bytes(50), error="truncated")], ["wrong_bytes"]),
     "read truncated without a cause": ([put(0, 1), get(1, 1, body=b"", error="truncated")], ["evicted_in_use"]),
     "staged file is not on disk": ([put(0, 1), respond("get", 2, 503, staged_at_s=1)], ["evicted_in_use"]),
+    "pinned file is on disk": ([probe_pin(True)], []),
+    "pinned file is evicted": ([inject(1), probe_pin(False)], ["evicted_in_use"]),
+    "pinned file is on a replaced disk": ([inject(1, has_replica_damage=True), probe_pin(False)], []),
+    "answer without a standby": ([put(0, 1), create_window("no_standby", 1, 3), get(2, 1)], ["unreplicated_answer"]),
+    "answer waits for a standby": ([put(0, 1), create_window("no_standby", 1, 2.2), get(2, 1)], []),
+    "upload with one disk": ([create_window("one_disk", 1, 3), put(2, 1)], ["acknowledged_without_replicas"]),
+    "upload with one disk is refused": ([create_window("one_disk", 1, 3), put(2, 1, 507)], []),
+    "held read succeeds": (
+        [put(0, 1), inject(1), create_window("held_read", 1, 2.2), get(2, 1)], ["read_after_delete"]),
+    "held read fails": (
+        [put(0, 1), inject(1), create_window("held_read", 1, 2.2), get(2, 1, body=b"", error="truncated")], []),
     "file id is reused": ([put(0, 1), put(1, 1, path=OTHER_PATH)], ["reused_file_id"]),
     "put gets 503": ([put(0, 1, 503)], ["undocumented_refusal", UNRESOLVED]),
     "507 without Retry-After": ([create_operation("put", create_attempt(0, 507, {}))], ["undocumented_refusal"]),
@@ -185,7 +204,9 @@ FINAL_RECORDS = {
         "audit": {"violations": [], "is_complete": True},
         "metrics": {"node": {f"fta_buffer_node_{name}_bytes": 0 for name in ("ingest", "recall", "repack")}}},
     "summary": {"tapes": [{"name": f"tape-{index}", "size": 68, "segments": [create_segment()]} for index in range(2)],
-                "replicas": [{"replica_id": 7, **create_segment()}]},
+                "replicas": [{"replica_id": 7, **create_segment()}], "fatal_log_lines": [],
+                "nodes": [{"name": f"catalog-{index}", "role": "catalog", "pid": 1, "detail": detail}
+                          for index, detail in enumerate(["standby", "primary", "standby"])]},
 }
 
 
@@ -204,6 +225,11 @@ FINAL_RECORDS = {
     (["summary", "tapes", 0, "segments", 0, "sha1"], "", ["copy_not_on_tape"]),
     (["summary", "tapes", 0, "segments"], [create_segment(), create_segment(2, 500)], ["orphan_on_tape"]),
     (["summary", "tapes", 0, "error"], "incomplete record", ["orphan_on_tape"]),
+    (["summary", "nodes", 0, "detail"], "standby, catching up", ["member_not_recovered"]),
+    (["summary", "nodes", 0, "detail"], "primary", ["member_not_recovered"]),
+    (["summary", "nodes"], [], ["member_not_recovered"]),
+    (["summary", "nodes", 0, "pid"], 0, ["unexpected_exit"]),
+    (["summary", "fatal_log_lines"], ["invariant violated"], ["fatal_log_line"]),
     (["summary", "replicas", 0, "replica_id"], 8, ["replica_not_on_disk", "orphan_on_disk"]),
 ])
 def test_final_state(keys, value, expected_kinds):

@@ -5,11 +5,13 @@ import random
 import time
 from typing import Callable
 
+from cluster import Cluster, has_fault_points
 from injector import Injector
-from simulated_cluster import HOSTS, LIBRARIES, MACHINES, NODE_HOSTS, list_nodes
+from simulated_cluster import HOSTS, LIBRARIES, NODE_HOSTS, SimulatedCluster
 
 ROLES = ["buffer", "tape", "scheduler", "catalog"]
 LONGER_THAN_LEASE_S = (3.5, 8)
+STALE_MOUNT_S = 10  # Exceeds the lease and the 4 s for which its cartridges then stay unmounted.
 STEP_POINTS = {
     "buffer": """write.before_begin write.after_begin write.before_replica_sync write.after_replica_sync
         write.before_commit write.after_commit write.before_abort write.after_abort read.before_open
@@ -36,19 +38,13 @@ ERROR_POINTS = {
 }
 
 
-def choose_node(injector: Injector, generator: random.Random, role: str, leader_probability: float = 0.7) -> str:
-    nodes = generator.sample(list_nodes(role), len(list_nodes(role)))
-    if generator.random() < leader_probability and role in ("catalog", "scheduler"):
-        return next((node for node in nodes if injector.cluster.describe_node(node)["is_leader"]), nodes[0])
-    return nodes[0]
-
-
 def choose_nodes(injector: Injector, generator: random.Random, scope: str) -> list[str]:
-    """`scope` is a role, "machine" or "cluster"."""
+    """`scope` is a role, "catalog_pair", "machine" or "cluster"."""
     if scope in ROLES:
-        return [choose_node(injector, generator, scope)]
-    hosts = MACHINES[generator.choice(list(MACHINES))] if scope == "machine" else HOSTS
-    return [node for node, host in NODE_HOSTS.items() if host in hosts]
+        return [injector.choose_node(generator, scope)]
+    if scope == "catalog_pair":
+        return generator.sample(injector.cluster.list_nodes("catalog"), 2)
+    return generator.choice(injector.cluster.list_machines()) if scope == "machine" else injector.cluster.list_nodes()
 
 
 def kill_nodes(scope: str, injector: Injector, generator: random.Random) -> None:
@@ -56,6 +52,16 @@ def kill_nodes(scope: str, injector: Injector, generator: random.Random) -> None
         injector.record_fault(f"kill_{scope}", nodes)
         with injector.kill_nodes(nodes):
             time.sleep(generator.choice([0, 1, 4.5]))
+
+
+def kill_members_in_turn(scope: str, injector: Injector, generator: random.Random) -> None:
+    """Kills each further member during the recovery or the election that the previous kill has caused."""
+    with injector.reserve_nodes(members := injector.cluster.list_nodes(scope)):
+        for node in [injector.choose_node(generator, scope), *generator.choices(members, k=2)]:
+            injector.record_fault("kill_catalog_in_turn", [node])
+            with injector.kill_nodes([node]):
+                time.sleep(generator.choice([0, 1]))
+            time.sleep(generator.uniform(0, 4))
 
 
 def pause_nodes(scope: str, injector: Injector, generator: random.Random) -> None:
@@ -74,23 +80,24 @@ def slow_down_node(injector: Injector, generator: random.Random) -> None:
             time.sleep(0.02)
 
 
-def partition_hosts(scope: str, injector: Injector, generator: random.Random) -> None:
+def partition_hosts(cluster: SimulatedCluster, scope: str, injector: Injector, generator: random.Random) -> None:
     """Clients still reach every host. The scope "catalog_members" separates one member from one or both others."""
     side = sorted({NODE_HOSTS[node] for node in choose_nodes(injector, generator, scope.removesuffix("_members"))})
-    others = [host for host in (list_nodes("catalog") if scope == "catalog_members" else HOSTS) if host not in side]
+    others = [host for host in (cluster.list_nodes("catalog") if scope == "catalog_members" else HOSTS)
+              if host not in side]
     if scope == "catalog_members":
         others = generator.sample(others, generator.randint(1, 2))
     directions = generator.sample([(side, others), (others, side)], generator.randint(1, 2))
     fault_id = injector.record_fault(f"partition_{scope}{'_one_way' * (len(directions) == 1)}", side,
                                      directions=directions)
     for sources, destinations in directions:
-        injector.cluster.block_packets(f"fault{fault_id}", sources, destinations)
+        cluster.block_packets(f"fault{fault_id}", sources, destinations)
     time.sleep(generator.uniform(*LONGER_THAN_LEASE_S))
     for _, destinations in directions:
-        injector.cluster.unblock_packets(f"fault{fault_id}", destinations)
+        cluster.unblock_packets(f"fault{fault_id}", destinations)
 
 
-def jump_clock(scope: str, injector: Injector, generator: random.Random) -> None:
+def jump_clock(cluster: SimulatedCluster, scope: str, injector: Injector, generator: random.Random) -> None:
     nodes = choose_nodes(injector, generator, scope)
     hosts = {NODE_HOSTS[node] for node in nodes}
     offset_s = generator.choice([-3600, -20, 20, 3600])
@@ -98,12 +105,12 @@ def jump_clock(scope: str, injector: Injector, generator: random.Random) -> None
         injector.record_fault(f"clock_jump_{scope}", nodes, offset_s=offset_s)
         for current_offset_s in (offset_s, 0):
             for host in hosts:
-                injector.cluster.set_clock_offset(host, current_offset_s)
+                cluster.set_clock_offset(host, current_offset_s)
             time.sleep(4 if current_offset_s else 1)
 
 
 def crash_at_point(role: str, injector: Injector, generator: random.Random) -> None:
-    node, point = choose_node(injector, generator, role, 1), generator.choice(STEP_POINTS[role])
+    node, point = injector.choose_node(generator, role, 1), generator.choice(STEP_POINTS[role])
     with injector.reserve_nodes([node]):
         fault_id = injector.record_fault(f"crash_point_{role}", [node], point=point)
         if injector.trigger_fault_point(node, point, "crash", 0.1):
@@ -115,7 +122,7 @@ def crash_at_point(role: str, injector: Injector, generator: random.Random) -> N
 
 def pause_at_point(role: str, injector: Injector, generator: random.Random) -> None:
     """Stops one thread at a step, and then its whole process until the lease has expired."""
-    node, point = choose_node(injector, generator, role, 1), generator.choice(STEP_POINTS[role])
+    node, point = injector.choose_node(generator, role, 1), generator.choice(STEP_POINTS[role])
     with injector.reserve_nodes([node]):
         fault_id = injector.record_fault(f"pause_point_{role}", [node], point=point)
         if not injector.trigger_fault_point(node, point, "pause", generator.uniform(*LONGER_THAN_LEASE_S),
@@ -123,9 +130,17 @@ def pause_at_point(role: str, injector: Injector, generator: random.Random) -> N
             injector.client.recorder.append("not_reached", fault_id=fault_id)
 
 
+def stall_at_point(point: str, injector: Injector, generator: random.Random) -> None:
+    """R6: pauses a tape server for long enough that another one appends to its tape."""
+    with injector.reserve_nodes([node := injector.choose_node(generator, "tape")]):
+        fault_id = injector.record_fault("stale_mount", [node], point=point)
+        if not injector.trigger_fault_point(node, point, "pause", STALE_MOUNT_S, is_process_paused=True):
+            injector.client.recorder.append("not_reached", fault_id=fault_id)
+
+
 def fail_at_point(kind: str, injector: Injector, generator: random.Random) -> None:
     role = generator.choice(list(ERROR_POINTS[kind]))
-    node, point = choose_node(injector, generator, role), generator.choice(ERROR_POINTS[kind][role])
+    node, point = injector.choose_node(generator, role), generator.choice(ERROR_POINTS[kind][role])
     with injector.reserve_nodes([node]):
         fault_id = injector.record_fault(kind, [node], point=point)
         if not injector.trigger_fault_point(node, point, "error", generator.uniform(0.5, 3)):
@@ -135,14 +150,20 @@ def fail_at_point(kind: str, injector: Injector, generator: random.Random) -> No
 Fault = Callable[[Injector, random.Random], None]
 
 
-def list_transient_faults(has_partitions: bool, has_clock_jumps: bool, has_only_points: bool) -> dict[str, Fault]:
-    variants: list[tuple[Callable[[str, Injector, random.Random], None], list[str]]] = [
-        (kill_nodes, [*ROLES, "machine", "cluster"]), (pause_nodes, [*ROLES, "machine"]),
-        (crash_at_point, [*STEP_POINTS, "buffer", "tape"]), (pause_at_point, [*STEP_POINTS, "buffer", "tape"]),
-        (fail_at_point, [*ERROR_POINTS, "lost_commit_reply", "lost_commit_reply"]),
-        (partition_hosts, [*ROLES, "machine", "catalog_members"] * has_partitions),
-        (jump_clock, [*ROLES, "machine"] * has_clock_jumps)]
-    faults: dict[str, Fault] = {"slow_down_node": slow_down_node, **{
-        f"{function.__name__}:{argument}:{index}": functools.partial(function, argument)
-        for function, arguments in variants for index, argument in enumerate(arguments)}}
-    return {name: fault for name, fault in faults.items() if "_at_point" in name or not has_only_points}
+def list_transient_faults(cluster: Cluster) -> dict[str, Fault]:
+    """Returns the faults that `cluster` supports, by a name that contains their function and scope."""
+    variants: dict[str, tuple[Callable[[str, Injector, random.Random], None], list[str]]] = {
+        "kill_nodes": (kill_nodes, [*ROLES, "catalog_pair", "machine", "cluster"]),
+        "kill_members_in_turn": (kill_members_in_turn, ["catalog"]), "pause_nodes": (pause_nodes, [*ROLES, "machine"])}
+    if has_fault_points():
+        variants |= {"crash_at_point": (crash_at_point, [*STEP_POINTS, "buffer", "tape"]),
+                     "pause_at_point": (pause_at_point, [*STEP_POINTS, "buffer", "tape"]),
+                     "stall_at_point": (stall_at_point, ["mount.before_load", "mount.before_load"]),
+                     "fail_at_point": (fail_at_point, [*ERROR_POINTS, "lost_commit_reply", "lost_commit_reply"])}
+    if isinstance(cluster, SimulatedCluster) and cluster.is_isolated:
+        variants["partition"] = (functools.partial(partition_hosts, cluster), [*ROLES, "machine", "catalog_members"])
+    if isinstance(cluster, SimulatedCluster) and cluster.has_fake_clocks:
+        variants["jump_clock"] = (functools.partial(jump_clock, cluster), [*ROLES, "machine"])
+    return {"slow_down_node": slow_down_node, **{
+        f"{name}:{argument}:{index}": functools.partial(function, argument)
+        for name, (function, arguments) in variants.items() for index, argument in enumerate(arguments)}}

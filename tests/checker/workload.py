@@ -54,9 +54,12 @@ def is_refused(operation: Record) -> bool:
     return all(has_status(attempt, 507) for attempt in operation["attempts"])
 
 
+def create_stat_request(path: str) -> Request:
+    return create_json_request("/api/files/stat", {"path": path, "include_tape_copies": True})
+
+
 def stat_file(client: RecordingClient, path: str) -> Record:
-    request = create_json_request("/api/files/stat", {"path": path, "include_tape_copies": True})
-    return client.run("stat", request, path=path)
+    return client.run("stat", create_stat_request(path), path=path)
 
 
 def evict_files(client: RecordingClient, paths: list[str]) -> None:
@@ -70,6 +73,7 @@ class Workload:
     client: RecordingClient
     seed: int
     library_directories: dict[str, pathlib.Path]  # By name; those that are on this machine.
+    max_file_bytes: int = MAX_FILE_BYTES
     root: str = dataclasses.field(default_factory=lambda: f"/check-{uuid.uuid4().hex[:8]}")
     stop_event: threading.Event = dataclasses.field(default_factory=threading.Event)
     write_once_paths: list[str] = dataclasses.field(default_factory=list)
@@ -77,11 +81,10 @@ class Workload:
     # A delayed duplicate of these requests can pin files after their release, so the end of the run deletes them.
     repeated_stage_ids: list[str] = dataclasses.field(default_factory=list)
 
-    def run(self, client_count: int, supervise: Callable[[], None]) -> None:
+    def run(self, client_count: int, supervise: Callable[[], object]) -> None:
         """Runs the clients until `supervise` returns, and then until they have resolved their operations."""
-        with concurrent.futures.ThreadPoolExecutor(client_count + 1) as pool:
-            futures = [pool.submit(SimulatedUser(self, index).run) for index in range(client_count)]
-            futures.append(pool.submit(self._sample_status))
+        with concurrent.futures.ThreadPoolExecutor(client_count) as pool:
+            futures = [pool.submit(SimulatedUser(self, str(index)).run) for index in range(client_count)]
             try:
                 supervise()
             finally:
@@ -89,19 +92,14 @@ class Workload:
             for future in futures:
                 future.result()
 
-    def _sample_status(self) -> None:
-        while not self.stop_event.wait(1):
-            if status := self.client.fetch_status():
-                self.client.recorder.append("status", status=status)
-
 
 class SimulatedUser:
     """One client thread."""
 
-    def __init__(self, workload: Workload, index: int) -> None:
+    def __init__(self, workload: Workload, name: str) -> None:
         self._workload = workload
         self._client = workload.client
-        self._random = random.Random(f"client {workload.seed} {index}")
+        self._random = random.Random(f"client {workload.seed} {name}")
         self._deferred: list[Record] = []
         self._completed: list[Record] = []
         self._signed_urls: list[tuple[str, str]] = []
@@ -132,9 +130,16 @@ class SimulatedUser:
         size = self._random.choices(
             [self._random.choice(BOUNDARY_SIZES), self._random.randint(16, 60_000),
              self._random.randint(60_000, MAX_FILE_BYTES)], [2, 6, 2])[0]
-        return {"size": size, "content_seed": self._random.getrandbits(48)}
+        return {"size": size % (self._workload.max_file_bytes + 1), "content_seed": self._random.getrandbits(48)}
 
     # Mutations
+
+    def mutate(self, kind: str, **arguments: object) -> Record:
+        """Returns the operation once it is resolved."""
+        operation = self._client.begin(kind, **arguments)
+        self._client.attempt(operation, create_mutation_request(operation))
+        self._resolve(operation)
+        return operation
 
     def _mutate(self, kind: str, **arguments: object) -> Record:
         """Sometimes drops the response, or delays the retry, so that other operations precede the repeat."""
@@ -152,9 +157,8 @@ class SimulatedUser:
     def _resolve(self, operation: Record) -> None:
         deadline_s = time.monotonic() + RESOLUTION_TIMEOUT_S
         while not operation["result"] and time.monotonic() < deadline_s:
-            if is_refused(operation) and len(operation["attempts"]) > 1:
+            if is_refused(operation) and len(operation["attempts"]) > 1 or self._client.abort_event.wait(0.2):
                 break
-            time.sleep(0.2)
             self._client.attempt(operation, dataclasses.replace(create_mutation_request(operation), timeout_s=6))
         self._client.finish(operation)
         if operation["result"]:
@@ -171,7 +175,7 @@ class SimulatedUser:
                 self._workload.write_once_paths.append(path)
 
     def _put_invalid(self) -> None:
-        content = self._random.randbytes(self._random.randint(2, 600_000))
+        content = self._random.randbytes(self._random.randint(2, min(600_000, self._workload.max_file_bytes)))
         request = Request("PUT", self._choose_paths(FILE_NAMES)[0], body=content)
         if self._random.random() < 0.5:
             request.headers["Digest"] = f"adler32={zlib.adler32(content) ^ 1:08x}"

@@ -1,0 +1,41 @@
+"""The state of the processes at the end of a run. `fta status` omits the catalog members, and two of them suffice to
+serve, so a member that never rejoins is visible only on its own machine."""
+
+import json
+import pathlib
+import re
+from typing import Iterable, Iterator
+
+from cluster import BIN_DIRECTORY, run_command
+from history import Record, Violation
+
+CATALOG_DETAILS = ["primary", "standby", "standby"]
+FATAL_LOG_LINE = re.compile(r"^.*((ERROR|WARNING): \w+Sanitizer|: runtime error: |invariant violated).*", re.MULTILINE)
+
+
+def describe_nodes(launcher_directories: Iterable[pathlib.Path]) -> list[Record]:
+    return [node for directory in launcher_directories for node in json.loads(
+        run_command(BIN_DIRECTORY / "fta", "cluster", "status", "--json", "--dir", directory))["nodes"]]
+
+
+def is_recovered(node: Record) -> bool:
+    return bool(node["pid"]) and not node["is_paused"] and (
+        node["role"] != "catalog" or node["detail"] in CATALOG_DETAILS)
+
+
+def list_fatal_log_lines(launcher_directories: Iterable[pathlib.Path]) -> list[str]:
+    return [f"{path.name}: {match[0]}" for directory in launcher_directories for path in directory.glob("logs/*.log")
+            if (match := FATAL_LOG_LINE.search(path.read_text(errors="replace")))]
+
+
+def check_nodes(summaries: list[Record]) -> Iterator[Violation]:
+    """Requires that every node runs, and that the catalog has one primary and two standbys that have caught up."""
+    nodes = [node for summary in summaries for node in summary["nodes"]]
+    members = {node["name"]: node["detail"] for node in nodes if node["role"] == "catalog"}
+    if sorted(members.values()) != CATALOG_DETAILS:
+        yield Violation("member_not_recovered", f"expected {CATALOG_DETAILS}, found {members}")
+    for node in nodes:
+        if not node["pid"]:
+            yield Violation("unexpected_exit", f"{node['name']} is not running at the end")
+    for summary in summaries:
+        yield from (Violation("fatal_log_line", line) for line in summary["fatal_log_lines"])
