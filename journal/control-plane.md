@@ -22,7 +22,7 @@ all changes together; only these function costs separate them.
 | Every drive fetched 500 jobs each second and read 13 of them | The page is three times what the drive took from the last | 87 s in `get_recall_jobs` | 13 s, for 60% more files |
 | A reroute ran in the leader's transaction, job by job | Set-based, and beside the tick | 68 ms a tape, up to four tapes a tick | 29 ms, none in the tick |
 | `queue_deltas` grew to 46 MB in one burst. It is never truncated, so every later tick scanned all of it | Read it by index | 18 ms a view | 7 ms, with fewer deltas too |
-| A tape server started a thread for each recalled file, and kept only 64 idle connections to a node | `WorkerPool`, and 512 connections | 55% of the machine in the kernel | Not measured alone. Peak memory fell from 150 to 90 MiB |
+| A tape server started a thread for each recalled file, and kept only 64 idle connections to a node | A thread pool, and 512 connections | 55% of the machine in the kernel | Not measured alone. Peak memory fell from 150 to 90 MiB |
 | Each upload ran its own inserts, two of them with triggers | `begin_upload_batch` and `commit_upload_batch` | 1.25 ms a commit | Not measured alone. Accepted PUTs rose by about 10% |
 
 ## Wrong guesses

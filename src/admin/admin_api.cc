@@ -6,6 +6,7 @@
 #include "admin/metrics.h"
 #include "catalog/admin_operations.h"
 #include "catalog/stage_operations.h"
+#include "common/api.h"
 #include "common/path.h"
 #include "common/random.h"
 
@@ -81,7 +82,7 @@ void add_status_routes(const node::NodeContext& context) {
   const auto get_status = [&context, operation] {
     return context.get_catalog().call(operation).map(add_cluster_alarms);
   };
-  context.add_route("GET", client::kStatusTarget, Permission::admin,
+  context.add_route("GET", kStatusTarget, Permission::admin,
                     [get_status](http::Exchange& exchange, const auth::Principal&) -> Status {
                       return exchange.respond_json(FTA_TRY(get_status()));
                     });
@@ -91,9 +92,9 @@ void add_status_routes(const node::NodeContext& context) {
         return exchange.send_response(
             {200, {{"Content-Type", "text/plain; version=0.0.4"}}, format_metrics(FTA_TRY(get_status()))});
       });
-  context.add_route("POST", client::kAuditTarget, Permission::admin,
+  context.add_route("POST", kAuditTarget, Permission::admin,
                     [&context](http::Exchange& exchange, const auth::Principal&) -> Status {
-                      const auto request = FTA_TRY(exchange.read_json<node::AuditRequest>(kMaxRequestBytes));
+                      const auto request = FTA_TRY(exchange.read_json<AuditRequest>(kMaxRequestBytes));
                       return exchange.respond_json(FTA_TRY(audit_cluster(context, request, exchange.get_stop_token())));
                     });
 }
@@ -132,9 +133,9 @@ Status start_admin_api(const node::NodeContext& context) {
   add_operator_routes<SetDrivesUp, AddTapes, SetTapesDisabled, RepackTapes, DeleteStageRequest, SetNodesDraining,
                       RemoveNodes, DefineStorageClass, SetDirectoryClass, SetDirectoryProtected>(context,
                                                                                                  Effect::change);
-  add_user_route<LookUpEntry>(context, client::kStatTarget);
-  add_user_route<ListDirectory>(context, client::kListTarget);
-  add_user_route<GetDirectoryUsage>(context, client::kUsageTarget);
+  add_user_route<LookUpEntry>(context, kStatTarget);
+  add_user_route<ListDirectory>(context, kListTarget);
+  add_user_route<GetDirectoryUsage>(context, kUsageTarget);
   add_status_routes(context);
   add_page_routes(context.router);
   return {};

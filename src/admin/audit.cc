@@ -13,9 +13,9 @@ constexpr double kLeaseCheckIntervalS = 0.5;
 
 // Checks that names, files, replicas, segments, tape totals and queues agree, in one snapshot. Reports at most 1,000
 // violations.
-Result<node::AuditReport> audit_catalog(catalog::Catalog& catalog) {
+Result<AuditReport> audit_catalog(catalog::Catalog& catalog) {
   constexpr double kTimeoutS = 3600;  // It scans every table.
-  return from_json<node::AuditReport>(
+  return from_json<AuditReport>(
       FTA_TRY(catalog.call_function("check_invariants", catalog::Lane::bulk, "{}", kTimeoutS)));
 }
 
@@ -41,8 +41,8 @@ Result<AuditPlan> plan_audit(const node::NodeContext& context) {
   return plan;
 }
 
-Result<node::AuditReport> audit_node(const node::NodeContext& context, const catalog::NodeInfo& node,
-                                     const node::AuditRequest& request, const std::stop_token& stop) {
+Result<AuditReport> audit_node(const node::NodeContext& context, const catalog::NodeInfo& node,
+                               const AuditRequest& request, const std::stop_token& stop) {
   if (!node.is_alive) return make_error(ErrorCode::unavailable, "node {} is down", node.name);
   std::stop_source call;
   const std::stop_callback forward_stop(stop, [&] { call.request_stop(); });
@@ -52,8 +52,7 @@ Result<node::AuditReport> audit_node(const node::NodeContext& context, const cat
     if (current != list->nodes.end() && !current->is_alive && current->heartbeat_count >= node.heartbeat_count)
       call.request_stop();
   });
-  auto report =
-      context.call_node<node::AuditReport>(node.url + node::kAuditPath, request, kAuditTimeoutS, call.get_token());
+  auto report = context.call_node<AuditReport>(node.url + kAuditPath, request, kAuditTimeoutS, call.get_token());
   if (!report && call.stop_requested())
     return make_error(ErrorCode::unavailable, "node {} stopped answering", node.name);
   return report;
@@ -61,14 +60,14 @@ Result<node::AuditReport> audit_node(const node::NodeContext& context, const cat
 
 }  // namespace
 
-Result<client::AuditOutcome> audit_cluster(const node::NodeContext& context, const node::AuditRequest& request,
-                                           const std::stop_token& stop) {
-  std::vector<std::pair<std::string, std::future<Result<node::AuditReport>>>> parts;
+Result<AuditOutcome> audit_cluster(const node::NodeContext& context, const AuditRequest& request,
+                                   const std::stop_token& stop) {
+  std::vector<std::pair<std::string, std::future<Result<AuditReport>>>> parts;
   const AuditPlan plan = FTA_TRY(plan_audit(context));
   parts.emplace_back("catalog", std::async(std::launch::async, [&] { return audit_catalog(context.get_catalog()); }));
   for (const auto& part : plan) {
     parts.emplace_back(part.first, std::async(std::launch::async, [&] {
-                         Result<node::AuditReport> report =
+                         Result<AuditReport> report =
                              make_error(ErrorCode::unavailable, "no node has registered for it");
                          for (const catalog::NodeInfo& node : part.second) {
                            report = audit_node(context, node, request, stop);
@@ -77,9 +76,9 @@ Result<client::AuditOutcome> audit_cluster(const node::NodeContext& context, con
                          return report;
                        }));
   }
-  client::AuditOutcome outcome;
+  AuditOutcome outcome;
   for (auto& [name, pending_report] : parts) {
-    const Result<node::AuditReport> report = pending_report.get();
+    const Result<AuditReport> report = pending_report.get();
     if (!report) {
       outcome.errors.push_back(fmt::format("{}: {}", name, report.error().message));
       continue;

@@ -1,5 +1,5 @@
 add_executable(ftad ftad.cc tsan_options.cc)
-target_link_libraries(ftad fta_admin fta_buffer fta_gateway fta_node fta_scheduler fta_tape)
+target_link_libraries(ftad fta_admin fta_buffer fta_common fta_gateway fta_node fta_scheduler fta_tape)
 
 add_executable(fta fta.cc tsan_options.cc)
 target_link_libraries(fta fta_cli)
@@ -7,6 +7,3 @@ target_link_libraries(fta fta_cli)
 add_executable(fta-bench fta_bench.cc tsan_options.cc)
 target_link_libraries(fta-bench fta_bench fta_control_bench fta_simulator)
 add_dependencies(fta-bench fta ftad)
-
-add_executable(http-loopback EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/http_loopback.cc)
-target_link_libraries(http-loopback fta_http)

@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "bench/load_generator.h"
-#include "bench/task_pool.h"
 #include "bench/user_tokens.h"
+#include "common/task_pool.h"
 
 namespace fta::bench {
 

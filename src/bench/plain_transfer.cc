@@ -27,7 +27,7 @@ Status put_plain_file(const http::Client& client, const std::string& endpoint, c
   FTA_TRY(check_success(FTA_TRY(stream->read_response())));
   if (!requests_digest) return {};
   const auto response = FTA_TRY(client.send({.method = "HEAD", .url = url, .headers = {{"Want-Digest", "adler32"}}}));
-  if (response.headers.get("Digest") == fmt::format("adler32={:08x}", adler32)) return {};
+  if (response.headers.get("Digest") == http::format_digest(adler32)) return {};
   return make_error(ErrorCode::digest_mismatch, "Digest is \"{}\", expected adler32={:08x}",
                     response.headers.get("Digest"), adler32);
 }

@@ -31,8 +31,8 @@ struct ReadFlow::StageRequest {
 };
 
 void ReadFlow::send_recall(const Operation& recall) {
-  for (size_t offset = 0; offset < recall.paths.size(); offset += client::kMaxBulkPaths) {
-    const size_t count = std::min(client::kMaxBulkPaths, recall.paths.size() - offset);
+  for (size_t offset = 0; offset < recall.paths.size(); offset += kMaxBulkPaths) {
+    const size_t count = std::min(kMaxBulkPaths, recall.paths.size() - offset);
     stage_files(recall, std::span(recall.paths).subspan(offset, count), true);
   }
 }

@@ -216,7 +216,7 @@ class StreamLoad {
   Status delete_files(const FileList& files) {
     if (files.empty()) return {};
     const double start_s = get_elapsed_s();
-    const client::DeleteOutcome outcome = FTA_TRY(client_.delete_files(list_paths(files), call_options_));
+    const DeleteOutcome outcome = FTA_TRY(client_.delete_files(list_paths(files), call_options_));
     if (!outcome.not_found.empty()) return make_error(ErrorCode::corrupt, "{} is missing", outcome.not_found[0]);
     for (const StreamFile& file : files) count_operation("delete", file, start_s);
     return {};

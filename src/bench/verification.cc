@@ -165,8 +165,8 @@ Status audit_cluster(const Testbed& testbed) {
   }
   const double deadline_s = get_monotonic_s() + testbed.stall_timeout_s;
   while (true) {  // A node that has just restarted cannot be audited yet.
-    const client::AuditOutcome audit = FTA_TRY(testbed.client.run_audit(true, {.stop = testbed.stop}));
-    for (const client::AuditFinding& finding : audit.violations) {
+    const AuditOutcome audit = FTA_TRY(testbed.client.run_audit(true, {.stop = testbed.stop}));
+    for (const AuditFinding& finding : audit.violations) {
       testbed.recorder.add_violation({"audit." + finding.kind, finding.subject, finding.detail});
     }
     if (audit.is_complete || !audit.violations.empty()) {

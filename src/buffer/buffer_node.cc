@@ -91,9 +91,9 @@ struct BufferNode::Parts {
     context.add_route(
         "GET", kReplicaPath, auth::Permission::internal,
         [this](http::Exchange& exchange, const auth::Principal&) { return send_replica(local, exchange); });
-    context.add_json_route<node::AuditRequest>(
-        node::kAuditPath, auth::Permission::internal,
-        [this](const node::AuditRequest& request) { return audit_replicas(context, local, request.is_deep); });
+    context.add_json_route<AuditRequest>(kAuditPath, auth::Permission::internal, [this](const AuditRequest& request) {
+      return audit_replicas(context, local, request.is_deep);
+    });
   }
 
   node::NodeContext& context;

@@ -60,7 +60,7 @@ class Audit {
   Audit(node::NodeContext& context, LocalReplicas& local, bool is_deep)
       : context_(context), local_(local), is_deep_(is_deep) {}
 
-  Result<node::AuditReport> run_audit() {
+  Result<AuditReport> run_audit() {
     FTA_TRY(visit_recorded_replicas(context_, std::bind_front(&Audit::check_records, this)));
     std::vector<StoredReplica> files;
     for (int shard_index = 0; shard_index < ReplicaStore::kShardCount; ++shard_index) {
@@ -140,7 +140,7 @@ class Audit {
   node::NodeContext& context_;
   LocalReplicas& local_;
   const bool is_deep_;
-  node::AuditReport report_;
+  AuditReport report_;
 };
 
 }  // namespace
@@ -174,7 +174,7 @@ Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local) {
   return {};
 }
 
-Result<node::AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep) {
+Result<AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep) {
   return Audit(context, local, is_deep).run_audit();
 }
 

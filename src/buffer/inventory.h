@@ -2,7 +2,7 @@
 #pragma once
 
 #include "buffer/local_replicas.h"
-#include "node/audit_report.h"
+#include "common/audit.h"
 #include "node/context.h"
 
 namespace fta::buffer {
@@ -17,7 +17,7 @@ Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local);
 
 // Reports recorded replicas that are missing or damaged, which also starts their repair, and files that the catalog
 // does not record. Safe while the node serves.
-Result<node::AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep);
+Result<AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep);
 
 // Repeats `operation` until its outcome is known, or `stop` is requested.
 template <class Operation>

@@ -97,7 +97,7 @@ Status remove_entries(const Session& session, const RemoveOptions& options) {
   int64_t file_count = 0;
   std::atomic<int64_t> directory_count = 0;
   for (const auto part : client::split_paths(paths)) {
-    const client::DeleteOutcome outcome = FTA_TRY(session.client.delete_files(part).map_error([&](Error error) {
+    const DeleteOutcome outcome = FTA_TRY(session.client.delete_files(part).map_error([&](Error error) {
       if (file_count > 0) error.message += fmt::format(" (after deleting {})", format_count(file_count, "file"));
       return error;
     }));

@@ -43,7 +43,7 @@ Status show_status(const Session& session) {
 }
 
 Status run_audit(const Session& session, bool is_deep) {
-  const client::AuditOutcome outcome = FTA_TRY(session.client.run_audit(is_deep));
+  const AuditOutcome outcome = FTA_TRY(session.client.run_audit(is_deep));
   const std::string violations = format_count(std::ssize(outcome.violations), "violation");
   session.print_outcome(to_json(outcome),
                         fmt::format("{}Checked {}: {}", format_table(to_json(outcome.violations).as_array()),

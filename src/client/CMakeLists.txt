@@ -1,1 +1,1 @@
-fta_add_module(client LIBRARIES fta_http)
+fta_add_module(client LIBRARIES fta_catalog fta_common fta_http)

@@ -11,9 +11,11 @@
 #include <vector>
 
 #include "catalog/admin_operations.h"
+#include "catalog/namespace_operations.h"
 #include "catalog/stage_operations.h"
 #include "catalog/status_operations.h"
-#include "client/messages.h"
+#include "common/api.h"
+#include "common/audit.h"
 #include "common/checksum.h"
 #include "common/json.h"
 

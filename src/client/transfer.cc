@@ -1,6 +1,4 @@
 // Client::put_file and Client::get_file.
-#include <charconv>
-
 #include "client/client.h"
 #include "client/transport.h"
 
@@ -24,15 +22,10 @@ class Block {
   std::unique_ptr<char[]> bytes_;
 };
 
-Result<uint32_t> parse_digest(const http::Response& response) {
-  constexpr std::string_view kPrefix = "adler32=";
+Result<uint32_t> get_adler32(const http::Response& response) {
   const std::string_view digest = response.headers.get("Digest");
-  uint32_t adler32 = 0;
-  if (!digest.starts_with(kPrefix) ||
-      std::from_chars(digest.begin() + kPrefix.size(), digest.end(), adler32, 16).ec != std::errc()) {
-    return make_error(ErrorCode::internal, "expected an adler32 Digest header from the server, got \"{}\"", digest);
-  }
-  return adler32;
+  if (const auto adler32 = http::parse_digest(digest).value_or(std::nullopt)) return *adler32;
+  return make_error(ErrorCode::internal, "expected an adler32 Digest header from the server, got \"{}\"", digest);
 }
 
 // Sets `adler32` once the source has been read to its end.
@@ -89,7 +82,7 @@ Result<std::unique_ptr<http::Stream>> open_content(const http::Client& client, A
 }
 
 Status receive_content(http::Stream& stream, const Download& download, Attempt& attempt, DownloadState& state) {
-  const uint32_t expected_adler32 = FTA_TRY(parse_digest(stream.get_head()));
+  const uint32_t expected_adler32 = FTA_TRY(get_adler32(stream.get_head()));
   const std::string etag(stream.get_head().headers.get("ETag"));
   if (stream.get_head().status != 206) {
     state.received = {0, kInitialAdler32};
@@ -119,7 +112,7 @@ Status receive_content(http::Stream& stream, const Download& download, Attempt& 
 Result<FileDigest> Client::put_file(const Upload& upload, const CallOptions& options) {
   http::ClientRequest request{.method = "PUT", .url = http::encode_path(upload.path)};
   if (!upload.may_replace) request.headers.set("If-None-Match", "*");
-  if (upload.adler32) request.headers.set("Digest", fmt::format("adler32={:08x}", *upload.adler32));
+  if (upload.adler32) request.headers.set("Digest", http::format_digest(*upload.adler32));
   uint32_t sent_adler32 = kInitialAdler32;  // Outlives its attempt: a repeat can be answered before its body is sent.
   http::Response response;
   FTA_TRY(transport_->retry_request(request, CallKind::long_mutation, options, [&](Attempt& attempt) -> Status {
@@ -130,7 +123,7 @@ Result<FileDigest> Client::put_file(const Upload& upload, const CallOptions& opt
     if (!response.is_success()) return tl::unexpected(http::parse_problem_response(response));
     return {};
   }));
-  const uint32_t stored_adler32 = FTA_TRY(parse_digest(response));
+  const uint32_t stored_adler32 = FTA_TRY(get_adler32(response));
   if (stored_adler32 != sent_adler32) {
     return make_error(ErrorCode::digest_mismatch, "{} was stored with Adler-32 {:08x}, but {:08x} was sent; replace it",
                       upload.path, stored_adler32, sent_adler32);

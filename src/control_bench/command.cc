@@ -15,7 +15,7 @@ constexpr int64_t kBlankTapeCount = 1000;
 
 Status measure_audit(const Run& run, const FileSets&) {
   const double start_s = get_monotonic_s();
-  const client::AuditOutcome audit = FTA_TRY(run.client.run_audit(false));
+  const AuditOutcome audit = FTA_TRY(run.client.run_audit(false));
   if (!audit.is_complete || !audit.violations.empty()) {
     return make_error(ErrorCode::corrupt, "the audit failed: {}", format_json(audit));
   }

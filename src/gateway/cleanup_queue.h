@@ -1,12 +1,10 @@
 #pragma once
 
-#include <condition_variable>
-#include <deque>
 #include <functional>
-#include <mutex>
-#include <thread>
+#include <semaphore>
 
 #include "common/result.h"
+#include "common/task_pool.h"
 
 namespace fta::gateway {
 
@@ -22,12 +20,10 @@ class CleanupQueue {
   void add_task(Task task);
 
  private:
-  void run_tasks(const std::stop_token& stop);
+  void attempt_task(const Task& task);
 
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  std::deque<Task> tasks_;
-  std::jthread thread_{[this](const std::stop_token& stop) { run_tasks(stop); }};
+  std::counting_semaphore<> free_slots_{kMaxTaskCount};
+  TaskPool pool_{1};
 };
 
 }  // namespace fta::gateway

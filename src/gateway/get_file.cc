@@ -38,7 +38,7 @@ http::Headers make_entity_headers(const catalog::Entry& entry) {
           {"Accept-Ranges", "bytes"},
           {"ETag", format_etag(entry.file_id)},
           {"Last-Modified", http::format_http_date(entry.created_at_s)},
-          {"Digest", format_digest(entry.adler32)}};
+          {"Digest", http::format_digest(entry.adler32)}};
 }
 
 // Evaluates If-Match and If-None-Match. Returns true if the answer is 304.

@@ -9,18 +9,10 @@
 
 #include "common/json.h"
 #include "common/path.h"
+#include "http/message.h"
 
 namespace fta::gateway {
 namespace {
-
-// Returns the non-empty elements of a comma-separated field, without surrounding whitespace.
-std::vector<std::string> split_list(std::string_view field) {
-  std::vector<std::string> elements;
-  boost::split(elements, field, [](char character) { return character == ','; });
-  for (std::string& element : elements) boost::trim(element);
-  std::erase(elements, "");
-  return elements;
-}
 
 // Parses digits only. A value beyond int64_t saturates.
 std::optional<int64_t> parse_position(std::string_view text) {
@@ -73,7 +65,7 @@ std::string decode_base64_text(std::string_view text) {
 Result<std::optional<std::vector<ByteRange>>> parse_byte_ranges(std::string_view field, int64_t file_size) {
   constexpr std::string_view kUnit = "bytes=";
   if (!boost::istarts_with(field, kUnit)) return std::nullopt;
-  const std::vector<std::string> elements = split_list(field.substr(kUnit.size()));
+  const std::vector<std::string> elements = http::split_list(field.substr(kUnit.size()));
   if (elements.empty()) return std::nullopt;
   if (elements.size() > kMaxRangeCount) {
     return make_error(ErrorCode::invalid_argument, "Range has {} ranges; the limit is {}", elements.size(),
@@ -88,26 +80,10 @@ Result<std::optional<std::vector<ByteRange>>> parse_byte_ranges(std::string_view
   return ranges;
 }
 
-Result<std::optional<uint32_t>> parse_digest(std::string_view field) {
-  constexpr std::string_view kPrefix = "adler32=";
-  if (field.empty()) return std::nullopt;
-  for (const std::string& element : split_list(field)) {
-    if (!boost::istarts_with(element, kPrefix)) continue;
-    const std::string_view digits = std::string_view(element).substr(kPrefix.size());
-    uint32_t adler32 = 0;
-    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), adler32, 16);
-    if (error == std::errc() && end == digits.end()) return adler32;
-    return make_error(ErrorCode::invalid_argument, "the adler32 value of Digest must be 8 hexadecimal digits");
-  }
-  return make_error(ErrorCode::invalid_argument, "Digest has no adler32 value; no other algorithm is supported");
-}
-
-std::string format_digest(uint32_t adler32) { return fmt::format("adler32={:08x}", adler32); }
-
 std::string format_etag(FileId file_id) { return fmt::format("\"{}\"", file_id); }
 
 bool matches_etag(std::string_view field, std::string_view etag, bool accepts_weak) {
-  return std::ranges::any_of(split_list(field), [&](std::string_view element) {
+  return std::ranges::any_of(http::split_list(field), [&](std::string_view element) {
     if (accepts_weak && element.starts_with("W/")) element.remove_prefix(2);
     return element == "*" || element == etag;
   });

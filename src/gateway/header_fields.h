@@ -23,11 +23,6 @@ struct ByteRange {
 // the field must be ignored (absent, malformed, or another unit), and invalid_argument beyond kMaxRangeCount.
 Result<std::optional<std::vector<ByteRange>>> parse_byte_ranges(std::string_view field, int64_t file_size);
 
-// Returns the Adler-32 in a Digest field, or nullopt for an empty field. A field without a valid Adler-32 is
-// invalid_argument, because the client expects a check that cannot be made.
-Result<std::optional<uint32_t>> parse_digest(std::string_view field);
-std::string format_digest(uint32_t adler32);
-
 // A strong validator: file ids are never reused and content never changes (R3).
 std::string format_etag(FileId file_id);
 

@@ -37,19 +37,6 @@ TEST(ByteRanges, LimitsTheRangeCount) {
   EXPECT_FALSE(parse_byte_ranges(field + "1-2", 100));
 }
 
-TEST(Digest, FindsAdler32InAList) {
-  EXPECT_EQ(parse_digest("").value(), std::nullopt);
-  EXPECT_EQ(parse_digest("md5=1B2M2Y8AsgTpgAmY7PhCfg==, ADLER32=3dA01").value(), 0x3da01U);
-  EXPECT_EQ(format_digest(0x3da01), "adler32=0003da01");
-}
-
-TEST(Digest, RejectsWhatCannotBeChecked) {
-  for (const char* field :
-       {"md5=1B2M2Y8AsgTpgAmY7PhCfg==", "adler32=", "adler32=123456789", "adler32=-1", "adler32=1x"}) {
-    EXPECT_FALSE(parse_digest(field)) << field;
-  }
-}
-
 TEST(Etag, ComparesStronglyOrWeakly) {
   const std::string etag = format_etag(FileId{7});
   EXPECT_TRUE(matches_etag(R"("6", "7")", etag, false));

@@ -1,5 +1,6 @@
 #include "gateway/path_lists.h"
 
+#include "common/api.h"
 #include "common/parallel.h"
 #include "gateway/paths.h"
 
@@ -14,11 +15,10 @@ struct PathList {
 }  // namespace
 
 Result<std::vector<std::string>> read_path_list(const Call& call) {
-  constexpr size_t kMaxPathCount = 100'000;
   PathList list = FTA_TRY(call.exchange.read_json<PathList>());
   if (!list.paths) return make_error(ErrorCode::invalid_argument, "the body has no \"paths\" array");
-  if (list.paths->size() > kMaxPathCount) {
-    return make_error(ErrorCode::too_large, "paths has {} entries; the limit is {}", list.paths->size(), kMaxPathCount);
+  if (list.paths->size() > kMaxBulkPaths) {
+    return make_error(ErrorCode::too_large, "paths has {} entries; the limit is {}", list.paths->size(), kMaxBulkPaths);
   }
   return std::move(*list.paths);
 }

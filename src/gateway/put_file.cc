@@ -107,7 +107,7 @@ class FileStorer {
   Result<catalog::UploadOutcome> commit_file() const {
     if (request_.adler32 && *request_.adler32 != commit_.adler32) {
       return make_error(ErrorCode::digest_mismatch, "Digest is {}, but the {} bytes received have {}",
-                        format_digest(*request_.adler32), commit_.size, format_digest(commit_.adler32));
+                        http::format_digest(*request_.adler32), commit_.size, http::format_digest(commit_.adler32));
     }
     FTA_FAULT_POINT("write.before_commit");
     const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(commit_));
@@ -141,7 +141,7 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
     return make_error(ErrorCode::invalid_argument, "the request body is incomplete: {}", length.error().message);
   };
   return store_file(call, {.size = call.exchange.get_request().content_length,
-                           .adler32 = FTA_TRY(parse_digest(call.get_header("Digest"))),
+                           .adler32 = FTA_TRY(http::parse_digest(call.get_header("Digest"))),
                            .is_exclusive = !if_none_match.empty(),
                            .source = read_body});
 }
@@ -167,7 +167,7 @@ Status handle_put(const Call& call) {
   const auto outcome = receive_file(call);
   if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));
   return call.exchange.send_response(
-      {201, {{"ETag", format_etag(outcome->file_id)}, {"Digest", format_digest(outcome->adler32)}}});
+      {201, {{"ETag", format_etag(outcome->file_id)}, {"Digest", http::format_digest(outcome->adler32)}}});
 }
 
 }  // namespace fta::gateway

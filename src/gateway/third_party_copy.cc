@@ -62,7 +62,7 @@ class Transfer {
     const std::optional<uint32_t> remote_adler32 = FTA_TRY(fetch_remote_adler32());
     if (remote_adler32.value_or(entry.adler32) == entry.adler32) return {};
     return make_error(ErrorCode::digest_mismatch, "the file has {}, but the destination reports {}",
-                      format_digest(entry.adler32), format_digest(*remote_adler32));
+                      http::format_digest(entry.adler32), http::format_digest(*remote_adler32));
   }
 
   // Adds to the progress, and sends a performance marker if one is due. The first marker begins the 202 response.
@@ -134,7 +134,8 @@ class Transfer {
     request.method = "HEAD";
     request.headers.set("Want-Digest", "adler32");
     const auto stream = open_download(request);
-    const auto adler32 = parse_digest(stream ? (*stream)->get_head().headers.get("Digest") : "").value_or(std::nullopt);
+    const auto adler32 =
+        http::parse_digest(stream ? (*stream)->get_head().headers.get("Digest") : "").value_or(std::nullopt);
     if (adler32 || !requires_checksum_) return adler32;
     return make_error(ErrorCode::digest_mismatch, "RequireChecksumVerification is true, but {}",
                       stream ? "the remote server reports no Adler-32" : stream.error().message);
@@ -159,7 +160,7 @@ class Transfer {
   Status send_file(const catalog::Entry& entry, bool is_exclusive) {
     http::ClientRequest request = remote_;
     request.method = "PUT";
-    request.headers.set("Digest", format_digest(entry.adler32));
+    request.headers.set("Digest", http::format_digest(entry.adler32));
     if (is_exclusive) request.headers.set("If-None-Match", "*");
     const std::vector<ByteRange> ranges(entry.size > 0 ? 1 : 0, {0, entry.size});
     FTA_TRY(follow_redirects(request, [&](const http::ClientRequest& next) -> Result<StreamPointer> {

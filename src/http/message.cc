@@ -3,7 +3,9 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <boost/url.hpp>
+#include <charconv>
 #include <ctime>
 
 #include "common/path.h"
@@ -145,6 +147,30 @@ Result<Query> parse_query(std::string_view text) {
   }
   return query;
 }
+
+std::vector<std::string> split_list(std::string_view field) {
+  std::vector<std::string> elements;
+  boost::split(elements, field, [](char character) { return character == ','; });
+  for (std::string& element : elements) boost::trim(element);
+  std::erase(elements, "");
+  return elements;
+}
+
+Result<std::optional<uint32_t>> parse_digest(std::string_view field) {
+  constexpr std::string_view kPrefix = "adler32=";
+  if (field.empty()) return std::nullopt;
+  for (const std::string& element : split_list(field)) {
+    if (!boost::istarts_with(element, kPrefix)) continue;
+    const std::string_view digits = std::string_view(element).substr(kPrefix.size());
+    uint32_t adler32 = 0;
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), adler32, 16);
+    if (error == std::errc() && end == digits.end()) return adler32;
+    return make_error(ErrorCode::invalid_argument, "the adler32 value of Digest must be 8 hexadecimal digits");
+  }
+  return make_error(ErrorCode::invalid_argument, "Digest has no adler32 value; no other algorithm is supported");
+}
+
+std::string format_digest(uint32_t adler32) { return fmt::format("adler32={:08x}", adler32); }
 
 std::string format_http_date(double unix_time_s) {
   const auto time = static_cast<std::time_t>(unix_time_s);

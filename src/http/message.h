@@ -70,6 +70,14 @@ std::string format_query(const Query& query);
 // Parses the part after "?".
 Result<Query> parse_query(std::string_view text);
 
+// Returns the non-empty elements of a comma-separated field, without surrounding whitespace.
+std::vector<std::string> split_list(std::string_view field);
+
+// Returns the Adler-32 in a Digest field, or nullopt for an empty field. A field without a valid Adler-32 is
+// invalid_argument, because the client expects a check that cannot be made.
+Result<std::optional<uint32_t>> parse_digest(std::string_view field);
+std::string format_digest(uint32_t adler32);
+
 // Formats an IMF-fixdate, as in Last-Modified.
 std::string format_http_date(double unix_time_s);
 

@@ -56,5 +56,18 @@ TEST(MessageTest, MapsTheStatusOfAnotherServer) {
   EXPECT_EQ(error.message, "HTTP 404 Not Found");
 }
 
+TEST(Digest, FindsAdler32InAList) {
+  EXPECT_EQ(parse_digest("").value(), std::nullopt);
+  EXPECT_EQ(parse_digest("md5=1B2M2Y8AsgTpgAmY7PhCfg==, ADLER32=3dA01").value(), 0x3da01U);
+  EXPECT_EQ(format_digest(0x3da01), "adler32=0003da01");
+}
+
+TEST(Digest, RejectsWhatCannotBeChecked) {
+  for (const char* field :
+       {"md5=1B2M2Y8AsgTpgAmY7PhCfg==", "adler32=", "adler32=123456789", "adler32=-1", "adler32=1x"}) {
+    EXPECT_FALSE(parse_digest(field)) << field;
+  }
+}
+
 }  // namespace
 }  // namespace fta::http

@@ -1,1 +1,1 @@
-fta_add_module(maintenance LIBRARIES fta_catalog)
+fta_add_module(maintenance LIBRARIES fta_catalog fta_common)

@@ -1,1 +1,1 @@
-fta_add_module(scheduler LIBRARIES fta_maintenance TEST_LIBRARIES rapidcheck)
+fta_add_module(scheduler LIBRARIES fta_catalog fta_common fta_maintenance fta_node TEST_LIBRARIES rapidcheck)

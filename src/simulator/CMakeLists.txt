@@ -1,1 +1,1 @@
-fta_add_module(simulator LIBRARIES fta_bench fta_scheduler)
+fta_add_module(simulator LIBRARIES fta_bench fta_catalog fta_common fta_scheduler fta_tape)

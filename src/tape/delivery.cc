@@ -11,14 +11,15 @@ Error make_buffer_error(const Error& error) { return {ErrorCode::unavailable, "b
 
 }  // namespace
 
-Delivery::Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks,
-                   const catalog::RecallJob& job)
+Delivery::Delivery(TaskPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks, const catalog::RecallJob& job)
     : job_(job) {
-  result_ = workers.start_task(std::packaged_task<Status()>([this, &replicas, &chunks] {
+  const auto task = std::make_shared<std::packaged_task<Status()>>([this, &replicas, &chunks] {
     Status status = deliver_file(replicas, chunks);
     if (!status) records_.abort(status.error());
     return status;
-  }));
+  });
+  result_ = task->get_future();
+  workers.start_task([task] { (*task)(); });
 }
 
 Delivery::~Delivery() {

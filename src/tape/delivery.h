@@ -5,8 +5,8 @@
 
 #include "buffer/replica_client.h"
 #include "catalog/tape_operations.h"
+#include "common/task_pool.h"
 #include "tape/chunk_queue.h"
-#include "tape/worker_pool.h"
 
 namespace fta::tape {
 
@@ -14,7 +14,7 @@ namespace fta::tape {
 // published. Destruction abandons the bytes that are not yet decoded.
 class Delivery {
  public:
-  Delivery(WorkerPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks, const catalog::RecallJob& job);
+  Delivery(TaskPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks, const catalog::RecallJob& job);
   ~Delivery();
 
   const catalog::RecallJob& get_job() const { return job_; }

@@ -92,7 +92,7 @@ class LibraryAudit {
     return is_deep && tape.live_file_count > 0 && tape.intact_length != 0 ? audit_content(tape) : Status{};
   }
 
-  node::AuditReport report;
+  AuditReport report;
 
  private:
   Status audit_content(const TapeInfo& tape) {
@@ -151,7 +151,7 @@ Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
   });
 }
 
-Result<node::AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep) {
+Result<AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep) {
   LibraryAudit audit(context, library);
   FTA_TRY(visit_tapes(context.get_catalog(), library,
                       [&](const TapeInfo& tape) { return audit.audit_tape(tape, is_deep); }));

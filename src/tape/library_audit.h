@@ -1,7 +1,7 @@
 // Compares a library's directory with the catalog, without drives, while mounts go on.
 #pragma once
 
-#include "node/audit_report.h"
+#include "common/audit.h"
 #include "node/context.h"
 
 namespace fta::tape {
@@ -10,6 +10,6 @@ namespace fta::tape {
 Status scan_library(node::NodeContext& context, const LibraryConfig& library);
 
 // Changes nothing. Covers the whole library, so any one of its servers can be asked.
-Result<node::AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep);
+Result<AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep);
 
 }  // namespace fta::tape

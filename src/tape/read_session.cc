@@ -203,7 +203,7 @@ class ReadSession {
 
   Mount& mount_;
   Drive& drive_;
-  WorkerPool workers_{kMaxDeliveryCount};
+  TaskPool workers_{kMaxDeliveryCount};
   std::deque<RecallJob> queued_;
   std::list<Delivery> reserved_;
   std::list<Delivery> publishing_;

@@ -157,9 +157,9 @@ Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context
   }
   const auto registration = FTA_TRY(retry_while_unavailable([&] { return context.get_catalog().call(request); }));
   FTA_TRY(retry_while_unavailable([&] { return scan_library(context, *library); }));
-  context.add_json_route<node::AuditRequest>(
-      node::kAuditPath, auth::Permission::internal,
-      [&context, library](const node::AuditRequest& audit) { return audit_library(context, *library, audit.is_deep); });
+  context.add_json_route<AuditRequest>(
+      kAuditPath, auth::Permission::internal,
+      [&context, library](const AuditRequest& audit) { return audit_library(context, *library, audit.is_deep); });
   return std::make_unique<RunningTapeServer>(context, *library, registration.drive_ids);
 }
 

@@ -3,6 +3,7 @@
 #include "common/path.h"
 #include "fuzz.h"
 #include "gateway/header_fields.h"
+#include "http/message.h"
 
 void check_input(std::string_view input) {
   namespace gateway = fta::gateway;
@@ -12,8 +13,8 @@ void check_input(std::string_view input) {
     FTA_CHECK((*ranges)->size() <= gateway::kMaxRangeCount);
     for (const auto& [offset, length] : **ranges) FTA_CHECK(offset >= 0 && length > 0 && length <= size - offset);
   }
-  if (const auto digest = gateway::parse_digest(input); digest && *digest) {
-    FTA_CHECK(gateway::parse_digest(gateway::format_digest(**digest)).value() == *digest);
+  if (const auto digest = http::parse_digest(input); digest && *digest) {
+    FTA_CHECK(http::parse_digest(http::format_digest(**digest)).value() == *digest);
   }
   if (const auto duration_s = gateway::parse_duration_s(input))
     FTA_CHECK(std::isfinite(*duration_s) && *duration_s >= 0);

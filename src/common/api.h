@@ -1,12 +1,13 @@
-// JSON bodies that the client and the servers share, other than catalog operations.
+// Targets, limits and JSON bodies that the client and the servers share, other than catalog operations.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
-#include "catalog/namespace_operations.h"
+#include "common/fields.h"
 
-namespace fta::client {
+namespace fta {
 
 inline constexpr size_t kMaxBulkPaths = 100'000;
 
@@ -25,21 +26,4 @@ struct DeleteOutcome {
   FTA_FIELDS(DeleteOutcome, deleted_count, not_found)
 };
 
-struct AuditFinding {
-  std::string source;  // "catalog", or the name of a buffer node or a library.
-  std::string kind;
-  std::string subject;
-  std::string detail;
-  FTA_FIELDS(AuditFinding, source, kind, subject, detail)
-};
-
-// The cluster is clean only if is_complete and there is no violation.
-struct AuditOutcome {
-  std::vector<AuditFinding> violations;
-  bool is_complete = false;
-  std::vector<std::string> errors;  // One for each node or library that could not be audited.
-  int64_t checked_count = 0;
-  FTA_FIELDS(AuditOutcome, violations, is_complete, errors, checked_count)
-};
-
-}  // namespace fta::client
+}  // namespace fta

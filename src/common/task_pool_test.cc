@@ -1,12 +1,13 @@
-#include "bench/task_pool.h"
+#include "common/task_pool.h"
 
 #include <gmock/gmock.h>
 
+#include <barrier>
 #include <latch>
 
 #include "common/clock.h"
 
-namespace fta::bench {
+namespace fta {
 namespace {
 
 TEST(TaskPool, RunsTasksInTimeOrderAndNeverEarly) {
@@ -28,5 +29,17 @@ TEST(TaskPool, RunsTasksInTimeOrderAndNeverEarly) {
   EXPECT_THAT(order, testing::ElementsAre(1, 2));
 }
 
+TEST(TaskPool, RunsAsManyTasksAtOnceAsItHasThreads) {
+  constexpr int kThreadCount = 8;
+  constexpr int kRoundCount = 200;
+  std::barrier all_running(kThreadCount + 1);
+  TaskPool pool(kThreadCount);
+  pool.schedule_task(get_monotonic_s() + 3'600, [] { ADD_FAILURE() << "a task ran early"; });
+  for (int round = 0; round < kRoundCount; ++round) {
+    for (int index = 0; index < kThreadCount; ++index) pool.start_task([&] { all_running.arrive_and_wait(); });
+    all_running.arrive_and_wait();  // Hangs if a due task has no thread.
+  }
+}
+
 }  // namespace
-}  // namespace fta::bench
+}  // namespace fta
