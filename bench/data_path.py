@@ -23,6 +23,8 @@ from large_file import Cluster
 GB = 1e9
 DRIVE_BYTES_PER_S = 400e6
 STREAM_COUNT = 8
+REPLICA_COUNT = 2
+DISCARD_POLL_INTERVAL_S = 1
 HEARTBEAT_WAIT_S = 0.7  # The drives' counters reach the catalog with the heartbeats.
 
 
@@ -36,12 +38,21 @@ def get_cpu_s(pids: list[int]) -> float:
     return sum(int(row[11]) + int(row[12]) for row in fields) / os.sysconf("SC_CLK_TCK")
 
 
-def get_device_bytes(path: Path) -> tuple[int, int]:
-    """Returns the bytes read from and written to the block device of `path`; zeros if it has none."""
+def get_device_bytes(path: Path) -> tuple[int, int, int]:
+    """Returns the bytes read, written and discarded on the block device of `path`; zeros if it has none."""
     device = path.stat().st_dev
     statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
-    fields = statistics.read_text().split() if statistics.exists() else ["0"] * 7
-    return int(fields[2]) * 512, int(fields[6]) * 512
+    fields = statistics.read_text().split() if statistics.exists() else ["0"] * 14
+    return int(fields[2]) * 512, int(fields[6]) * 512, int(fields[13]) * 512
+
+
+def wait_for_discards(path: Path) -> None:
+    """A file system discards the blocks of deleted files in the background, which slows the next measurement."""
+    os.sync()
+    previous_bytes = -1
+    while (discarded_bytes := get_device_bytes(path)[2]) != previous_bytes:
+        previous_bytes = discarded_bytes
+        time.sleep(DISCARD_POLL_INTERVAL_S)
 
 
 def drop_page_cache(directory: Path) -> None:
@@ -84,7 +95,7 @@ class Benchmark:
         with tempfile.TemporaryDirectory(prefix="fta-data-path-", dir=parent or self.directory) as name:
             os.chmod(name, 0o755)
             yield Path(name)
-        os.sync()
+        wait_for_discards(parent or self.directory)
 
     @contextlib.contextmanager
     def start_cluster(self, **settings: object) -> Iterator[Cluster]:
@@ -113,7 +124,7 @@ class Benchmark:
         kind = "put" if "put_streams" in options else "get"
         initial_cpu_s = get_cpu_s(pids)
         operation = self.run_streams(target, **options)["operations"][kind]
-        replica_count = 2 if kind == "put" and isinstance(target, Cluster) else 1
+        replica_count = REPLICA_COUNT if kind == "put" and isinstance(target, Cluster) else 1
         self.record(f"{name}.gb_per_s", operation["bytes_per_s"] / GB)
         self.record(f"{name}.cpu_s_per_gb", (get_cpu_s(pids) - initial_cpu_s) * GB / operation["bytes"] / replica_count)
 
@@ -133,12 +144,14 @@ class Benchmark:
                               duration_s=2, **hot_file)
 
     def measure_roofline(self) -> None:
+        """Writes as many new files and bytes as the ingest scenario: a cache below the disk favors a shorter run."""
         with self.make_directory() as directory:
-            for mode, runtime_s in (("write", 600), ("read", 600), ("rw", 3)):
+            for mode, runtime_s in (("write", 600), ("read", 3), ("rw", 5)):
                 job = json.loads(run_command(
-                    "fio", "--name=roofline", f"--directory={directory}", f"--rw={mode}", "--direct=1", "--bs=2M",
-                    "--ioengine=libaio", "--iodepth=2", f"--numjobs={STREAM_COUNT}", f"--size={self.scale(2 * GB)}",
-                    "--end_fsync=1", "--group_reporting", "--output-format=json", f"--runtime={runtime_s}"))["jobs"][0]
+                    "fio", "--name=roofline", f"--directory={directory}", f"--rw={mode}", "--direct=1", "--bs=4M",
+                    "--ioengine=libaio", "--iodepth=2", f"--numjobs={REPLICA_COUNT * STREAM_COUNT}",
+                    f"--size={self.scale(2 * GB)}", "--end_fsync=1", "--group_reporting", "--output-format=json",
+                    f"--runtime={runtime_s}"))["jobs"][0]
                 self.record(f"fio.{mode}.gb_per_s", (job["read"]["bw_bytes"] + job["write"]["bw_bytes"]) / GB)
         port = find_free_port()
         with run_server(["iperf3", "--server", "--bind=127.0.0.1", f"--port={port}"]):
@@ -206,11 +219,11 @@ class Benchmark:
                                    max_recall_bytes="2GB", **options)
             time.sleep(2)
             initial_counters = read_counters(cluster)
-            start_s, initial_bytes = time.monotonic(), sum(get_device_bytes(self.directory))
+            start_s, initial_bytes = time.monotonic(), sum(get_device_bytes(self.directory)[:2])
             time.sleep(5)
             counters = read_counters(cluster, initial_counters)
             window_s = time.monotonic() - start_s
-            device_bytes = sum(get_device_bytes(self.directory)) - initial_bytes
+            device_bytes = sum(get_device_bytes(self.directory)[:2]) - initial_bytes
             load.result()
             moved_bytes = sum(counters[f"{medium}_{verb}_bytes"] for medium in ("buffer", "tape")
                               for verb in ("read", "written"))
@@ -295,6 +308,25 @@ class Benchmark:
                                     ("rm_r", ["rm", "-r", "--yes", "/small"])):
                 self.record(f"command.{name}.s", time_call(lambda: cluster.run_fta(*arguments)))
 
+    def measure_listing(self) -> None:
+        """Replaying a trace that only preloads files leaves a stopped cluster with one large directory."""
+        with self.make_directory() as directory:
+            trace = directory / "trace.jsonl"
+            lines = [{"op": "preload", "path": f"/large/f{index:07}.root", "size": 1, "tape": index // 100_000}
+                     for index in range(self.scale(1e6))]
+            header = {"version": 1, "cluster": {"tapes": 100, "scrub_pause_s": 3600}}
+            trace.write_text("".join(json.dumps(line) + "\n" for line in [header, *lines]))
+            cluster = Cluster(self.arguments.bin_directory, directory / "cluster")
+            run_command(self.arguments.bin_directory / "fta-bench", "replay", trace, "--dir", cluster.directory,
+                        "--report", directory / "report.json")
+            cluster.run_fta("cluster", "up")
+            try:
+                for name, arguments in (("ls", ["ls"]), ("ls_l", ["ls", "-l"]), ("du", ["du"]),
+                                        ("rm_r", ["rm", "-r", "--yes"])):
+                    self.record(f"listing.{name}.s", time_call(lambda: cluster.run_fta(*arguments, "/large")))
+            finally:
+                cluster.run_fta("cluster", "down")
+
 
 def time_call(function: Callable[[], object]) -> float:
     start_s = time.monotonic()
@@ -322,7 +354,7 @@ def open_stalled_transfer(cluster: Cluster, index: int, size: int) -> socket.soc
 
 
 SCENARIOS = ["roofline", "ingest", "large_ingest", "mixed", "xrootd", "nginx", "cli", "drives", "clients", "tls",
-             "commands"]
+             "commands", "listing"]
 
 
 def main() -> None:
