@@ -5,17 +5,20 @@ All faults must have ended. The checks are in final_checks.py.
 
 import concurrent.futures
 import functools
+import multiprocessing
+import os
 import pathlib
 import time
 from typing import Any, Iterator
 
 from final_checks import list_unsettled_values
-from history import Record, wait_until
+from history import Record, Recorder, wait_until
 from recording_client import RecordingClient, Request, create_json_request, has_status
 from storage import list_replica_paths
 from workload import Workload, create_stat_request, evict_files, stat_file
 
 LIST_PAGE_SIZE = 1000
+STAT_PROCESS_COUNT = 12
 UNLINK_BOUND_S = 10
 
 
@@ -41,6 +44,19 @@ def list_files(client: RecordingClient, directory: str) -> Iterator[tuple[str, R
         if len(entries) < LIST_PAGE_SIZE:
             return
         after_name = entries[-1]["name"]
+
+
+def stat_files(endpoints: list[str], token: str, paths: list[str]) -> dict[str, Record]:
+    client = RecordingClient(endpoints, token, Recorder(pathlib.Path(os.devnull)))
+    return {path: fetch_required_json(client, create_stat_request(path)) for path in paths}
+
+
+def stat_other_files(client: RecordingClient, paths: list[str]) -> dict[str, Record]:
+    """Records nothing. One Python process would need minutes for the 100,000 files of a trace."""
+    parts = [paths[index:index + LIST_PAGE_SIZE] for index in range(0, len(paths), LIST_PAGE_SIZE)]
+    with concurrent.futures.ProcessPoolExecutor(STAT_PROCESS_COUNT, multiprocessing.get_context("spawn")) as pool:
+        results = pool.map(functools.partial(stat_files, client.endpoints, client.token), parts)
+        return {path: entry for entries in results for path, entry in entries.items()}
 
 
 def observe_cluster(client: RecordingClient) -> Record:
@@ -105,9 +121,7 @@ def record_final_state(workload: Workload, timeout_s: float, local_directories: 
             stats = list(pool.map(lambda path: stat_file(client, path), paths))
             files = {stat["path"]: stat["result"]["json"] for stat in stats if has_status(stat["result"], 200)}
             # The files of another workload are not in the model, but their copies are checked too.
-            other_paths = list(entries.keys() - set(paths))
-            other_requests = map(create_stat_request, other_paths)
-            files.update(zip(other_paths, pool.map(functools.partial(fetch_required_json, client), other_requests)))
+            files |= stat_other_files(client, sorted(entries.keys() - set(paths)))
         client.recorder.append("final_state", **observe_cluster(client), audit=client.fetch_audit(), files=files)
     except Unavailable as error:
         client.recorder.report("unavailable", str(error))

@@ -5,11 +5,14 @@ import random
 from typing import Iterator
 
 from cluster import Cluster
+from final_state import wait_until_settled
 from history import Record, Violation, wait_until
 from injector import Injector
+from rule_probes import store_file
 from storage import restore_snapshot, summarize_storage, take_snapshot
 
 HALT_TIMEOUT_S = 90
+NEW_FILE_COUNT = 10  # The final read-back has evicted every replica.
 
 
 def list_member_directories(cluster: Cluster) -> list[pathlib.Path]:
@@ -35,8 +38,12 @@ def list_stored_items(summary: Record) -> set[str]:
             *(f"{tape['name']} {segment}" for tape in summary["tapes"] for segment in tape["segments"])}
 
 
-def check_older_catalog(cluster: Cluster, generator: random.Random) -> Iterator[Violation]:
+def check_older_catalog(injector: Injector, generator: random.Random) -> Iterator[Violation]:
     """Requires an idle cluster. Each of the other nodes either keeps running or restarts, at random."""
+    for _ in range(NEW_FILE_COUNT):
+        store_file(injector, generator)
+    wait_until_settled(injector.client, HALT_TIMEOUT_S)
+    cluster = injector.cluster
     members = cluster.list_nodes("catalog")
     nodes = [node for node in cluster.list_nodes() if node not in members]
     restart_probability = generator.choice([0, 0.5, 1])

@@ -81,7 +81,7 @@ class RecordingClient:
         self.recorder = recorder
         self.abort_event = threading.Event()  # Set when the cluster stays down; ends all retries.
         self._last_status_s = time.monotonic()
-        self._token = token
+        self.token = token
         self._operation_ids = itertools.count(1)
 
     def send(self, request: Request) -> Record:
@@ -91,7 +91,7 @@ class RecordingClient:
             request.target if is_signed else (request.endpoint or random.choice(self.endpoints)) + request.target)
         headers = {"Content-Length": str(len(request.body)), **request.headers}
         if not is_signed:
-            headers.setdefault("Authorization", f"Bearer {self._token}")
+            headers.setdefault("Authorization", f"Bearer {self.token}")
         attempt: Record = {"endpoint": url.netloc, "start_s": time.monotonic(), "status": 0}
         connection_class = http.client.HTTPSConnection if url.scheme == "https" else http.client.HTTPConnection
         try:

@@ -95,7 +95,7 @@ def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_fa
         # This replaces the catalog, which the diagnosis of an earlier violation needs.
         if has_faults and not result["violations"]:
             result["faults"]["older_catalog"] = 1
-            result["violations"] += check_older_catalog(cluster, random.Random(f"older catalog {seed}"))
+            result["violations"] += check_older_catalog(injector, random.Random(f"older catalog {seed}"))
         return result
     finally:
         cluster.stop()
