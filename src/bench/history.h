@@ -1,4 +1,4 @@
-// Judges answers by the observed start and end times of the puts and deletes that they may have raced with.
+// Checks answers by the observed start and end times of the puts and deletes that they may have raced with.
 #pragma once
 
 #include <limits>

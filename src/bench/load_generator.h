@@ -1,4 +1,4 @@
-// Sends operations to the public HTTP API in an open loop, and has each answer judged.
+// Sends operations to the public HTTP API in an open loop, and has each answer checked.
 #pragma once
 
 #include <span>

@@ -37,7 +37,7 @@ class LoadRun {
 
   // A recall has one item for each path, and any other operation has one.
   void finish_item(const Operation& operation);
-  // Gives up `item_count` items, which makes the operation unfinished. Ignored once the run is stopping.
+  // Abandons `item_count` items, which makes the operation unfinished. Ignored once the run is stopping.
   void fail_items(const Operation& operation, const Error& error, int64_t item_count = 1);
 
   // Returns when no item is pending or progress has stalled, and no task is running.

@@ -9,10 +9,6 @@ namespace {
 
 constexpr double kRestageDelayS = 0.5;
 
-bool is_on_disk(std::optional<catalog::Locality> locality) {
-  return locality == catalog::Locality::disk || locality == catalog::Locality::disk_and_tape;
-}
-
 // The Tape REST API has only a message for a failed file.
 bool is_retryable_failure(const catalog::StageFile& file) {
   return file.error.find("can be retried") != std::string::npos;

@@ -89,11 +89,10 @@ std::string format_summary(const Report& report) {
           fmt::format("p50 {:.1f} s, p99 {:.1f} s", report.interactive_wait_p50_s, report.interactive_wait_p99_s));
   add_row("Campaign wait", fmt::format("p99 {:.1f} s", report.campaign_wait_p99_s));
   add_row("Delete latency", fmt::format("max {:.3f} s", report.delete_latency_max_s));
-  add_row("Tape",
-          fmt::format("{:.1f} MB archived, {:.1f} MB read, {} mounts", static_cast<double>(report.archived_bytes) / 1e6,
-                      static_cast<double>(report.tape_read_bytes) / 1e6, report.mount_count));
+  add_row("Tape", fmt::format("{:.1f} MB archived, {:.1f} MB read, {} mounts", to_megabytes(report.archived_bytes),
+                              to_megabytes(report.tape_read_bytes), report.mount_count));
   add_row("Reclaim",
-          fmt::format("{:.1f} MB dead when the timed part ended; {}", static_cast<double>(report.dead_bytes) / 1e6,
+          fmt::format("{:.1f} MB dead when the timed part ended; {}", to_megabytes(report.dead_bytes),
                       report.reclaim_delay_max_s ? fmt::format("longest delay {:.1f} s", *report.reclaim_delay_max_s)
                                                  : "not awaited, so these figures leave out that repack work"));
   add_row("Gates", report.meets_gates ? "met" : fmt::format("missed: {}", fmt::join(report.missed_gates, ", ")));

@@ -77,4 +77,6 @@ std::string format_report_json(const Report& report);
 // Returns a few lines of text for a terminal.
 std::string format_summary(const Report& report);
 
+inline double to_megabytes(int64_t byte_count) { return static_cast<double>(byte_count) / 1e6; }
+
 }  // namespace fta::bench

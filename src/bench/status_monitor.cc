@@ -9,8 +9,6 @@ namespace {
 
 constexpr double kSampleIntervalS = 1;
 
-double to_megabytes(int64_t byte_count) { return static_cast<double>(byte_count) / 1e6; }
-
 }  // namespace
 
 StatusMonitor::StatusMonitor(const Testbed& testbed, double progress_interval_s) : testbed_(testbed) {

@@ -23,6 +23,10 @@ struct Testbed {
   std::stop_token stop;        // Requested by SIGINT and SIGTERM.
 };
 
+inline bool is_on_disk(std::optional<catalog::Locality> locality) {
+  return locality == catalog::Locality::disk || locality == catalog::Locality::disk_and_tape;
+}
+
 // True if the file needs no further tape copy. An empty file has none.
 inline bool is_archived(catalog::Locality locality) {
   using catalog::Locality;

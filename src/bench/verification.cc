@@ -64,9 +64,7 @@ Status evict_files(const Testbed& testbed, std::vector<std::string> paths) {
     const auto localities = FTA_TRY(testbed.client.get_localities(paths, options));
     std::vector<std::string> remaining_paths;
     for (size_t index = 0; index < paths.size(); ++index) {
-      const auto locality = localities.at(index);
-      if (locality == catalog::Locality::disk || locality == catalog::Locality::disk_and_tape)
-        remaining_paths.push_back(paths[index]);
+      if (is_on_disk(localities.at(index))) remaining_paths.push_back(paths[index]);
     }
     if (remaining_paths.size() < paths.size()) {
       deadline_s = get_monotonic_s() + testbed.stall_timeout_s;
@@ -93,7 +91,7 @@ Result<std::string> find_deleted_file_on_tape(const ClusterConfig& config, const
       const Status status = tape::CartridgeReader::open(entry.path()).and_then([&](const auto& reader) {
         return reader.list_files(visit);
       });
-      // A blank tape and an unrecorded tail are `corrupt`; the audit judges the recorded part.
+      // A blank tape and an unrecorded tail are `corrupt`; the audit checks the recorded part.
       if (!status && status.error().code != ErrorCode::corrupt) return tl::unexpected(status.error());
     }
   }

@@ -16,7 +16,7 @@ struct FileInventory {
   int64_t put_count = 0;
 };
 
-// Asks for the locality of every path that the trace creates, and judges each answer.
+// Asks for the locality of every path that the trace creates, and checks each answer.
 Result<FileInventory> check_inventory(const Testbed& testbed);
 
 // Evicts a sample of the written files (or all), recalls it and compares it. Also reads a sample of the absent paths.

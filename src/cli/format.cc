@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <boost/algorithm/string.hpp>
 
 #include "common/path.h"
@@ -87,7 +88,17 @@ std::string format_table(const json::array& rows) {
 }
 
 std::string escape_for_terminal(std::string_view text) {
-  return is_printable_text(text) ? std::string(text) : fmt::format("{:?}", text);
+  // The archive's paths can contain the C1 controls, U+0080 to U+009F, which terminals obey too.
+  const auto is_c1_control = [](char lead, char next) { return lead == '\xc2' && static_cast<uint8_t>(next) < 0xa0; };
+  const bool is_safe = is_printable_text(text) && std::ranges::adjacent_find(text, is_c1_control) == text.end();
+  return is_safe ? std::string(text) : fmt::format("{:?}", text);
+}
+
+std::string escape_lines_for_terminal(std::string_view text) {
+  std::vector<std::string> lines;
+  boost::split(lines, text, [](char character) { return character == '\n'; });
+  for (std::string& line : lines) line = escape_for_terminal(line);
+  return boost::join(lines, "\n");
 }
 
 }  // namespace fta::cli

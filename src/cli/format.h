@@ -28,5 +28,6 @@ std::string format_table(const json::array& rows);
 
 // Replaces control characters, so that text from a file system or a server cannot command the terminal.
 std::string escape_for_terminal(std::string_view text);
+std::string escape_lines_for_terminal(std::string_view text);  // Keeps the line breaks.
 
 }  // namespace fta::cli

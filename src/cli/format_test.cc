@@ -35,5 +35,11 @@ TEST(Format, ControlCharactersAreEscaped) {
   EXPECT_EQ(escape_for_terminal("a\033[2J"), R"("a\x1b[2J")");
 }
 
+TEST(Format, EscapesC1ControlsAndEachLine) {
+  EXPECT_EQ(escape_for_terminal("\u00b5\u00a0m"), "\u00b5\u00a0m");
+  EXPECT_EQ(escape_for_terminal("a\xc2\x9b"), R"("a\x9b")");
+  EXPECT_EQ(escape_lines_for_terminal("first\n\033[2J"), "first\n\"\\x1b[2J\"");
+}
+
 }  // namespace
 }  // namespace fta::cli

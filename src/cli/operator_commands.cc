@@ -2,7 +2,6 @@
 #include <boost/algorithm/string/join.hpp>
 
 #include "auth/token_authority.h"
-#include "catalog/node_operations.h"
 #include "cli/command_set.h"
 #include "cli/reports.h"
 #include "cli/tape_dump.h"
@@ -10,17 +9,6 @@
 
 namespace fta::cli {
 namespace {
-
-struct NodeRow {
-  std::string name;
-  Role role = Role::buffer;
-  std::string state;
-  std::string failure_domain;
-  std::optional<int64_t> used_bytes;
-  std::optional<int64_t> capacity_bytes;
-  std::string url;
-  FTA_FIELDS(NodeRow, name, role, state, failure_domain, used_bytes, capacity_bytes, url)
-};
 
 // Adds a command whose options are parsed into `operation`, and which prints its response with `print`.
 template <class Operation, class Printer>
@@ -93,21 +81,10 @@ void add_drive_commands(CLI::App& drive, CommandSet& commands) {
              "down");
 }
 
-Result<std::vector<catalog::TapeRow>> list_tapes(client::Client& client, catalog::DescribeTapes filter) {
-  std::vector<catalog::TapeRow> rows;
-  while (true) {
-    const auto page = FTA_TRY(client.call_admin(filter));
-    rows.insert(rows.end(), page.begin(), page.end());
-    if (std::ssize(page) < filter.limit) return rows;
-    filter.after_tape_id = page.back().tape_id;
-  }
-}
-
 void add_tape_commands(CLI::App& tape, CommandSet& commands) {
   auto& filter = commands.make_options<catalog::DescribeTapes>();
-  CLI::App& list = commands.add_command(tape, "ls", "List tapes", [&](const Session& session) {
-    return session.print_rows(list_tapes(session.client, filter));
-  });
+  CLI::App& list = commands.add_command(tape, "ls", "List tapes",
+                                        [&](const Session& session) { return list_tapes(session, filter); });
   list.add_option("NAME", filter.names);
   list.add_option("--library", filter.library, "Only this library's");
   list.add_option("--pool", filter.pool, "Only this pool's");
@@ -163,28 +140,9 @@ void add_queue_commands(CLI::App& queue, CommandSet& commands) {
       ->required();
 }
 
-Result<std::vector<NodeRow>> list_nodes(client::Client& client) {
-  const catalog::NodeList list = FTA_TRY(client.call_admin(catalog::ListNodes{}));
-  std::vector<NodeRow> rows;
-  for (const catalog::NodeInfo& node : list.nodes) {
-    if (node.is_removed) continue;
-    const char* state = !node.is_alive     ? "dead"
-                        : !node.is_ready   ? "starting"
-                        : node.is_draining ? (node.buffer.used_bytes > 0 ? "draining" : "drained")
-                        : node.incarnation == list.leader_incarnation ? "leader"
-                                                                      : "up";
-    NodeRow& row = rows.emplace_back(NodeRow{node.name, node.role, state, node.failure_domain, {}, {}, node.url});
-    if (node.role == Role::buffer)
-      std::tie(row.used_bytes, row.capacity_bytes) = std::pair(node.buffer.used_bytes, node.buffer.capacity_bytes);
-  }
-  std::ranges::sort(rows, {}, &NodeRow::name);
-  return rows;
-}
-
 void add_node_commands(CLI::App& node, CommandSet& commands) {
   using catalog::SetNodesDraining;
-  commands.add_command(node, "ls", "List the nodes",
-                       [](const Session& session) { return session.print_rows(list_nodes(session.client)); });
+  commands.add_command(node, "ls", "List the nodes", list_nodes);
   add_change(commands, node, "drain", "Empty buffer nodes", SetNodesDraining{.is_draining = true}, "node", "draining");
   add_change(commands, node, "undrain", "Use buffer nodes again", SetNodesDraining{}, "node", "in service");
   add_change(commands, node, "remove", "Remove dead nodes permanently", catalog::RemoveNodes{}, "node", "removed");
@@ -216,8 +174,9 @@ void add_protection_commands(CLI::App& app, CommandSet& commands) {
   const auto set_protected = [&path](const Session& session, bool is_protected) -> Status {
     if (!path.empty()) FTA_TRY(session.client.call_admin(catalog::SetDirectoryProtected{path, is_protected}));
     const auto paths = FTA_TRY(session.client.call_admin(catalog::ListProtectedDirectories{}));
-    session.print_outcome(to_json(paths), paths.empty() ? "No directory is protected"
-                                                        : "Protected: " + boost::join(paths, "\nProtected: "));
+    session.print_outcome(
+        to_json(paths), paths.empty() ? "No directory is protected"
+                                      : escape_lines_for_terminal("Protected: " + boost::join(paths, "\nProtected: ")));
     return {};
   };
   commands

@@ -1,7 +1,20 @@
 #include "cli/reports.h"
 
+#include "catalog/node_operations.h"
+
 namespace fta::cli {
 namespace {
+
+struct NodeRow {
+  std::string name;
+  Role role = Role::buffer;
+  std::string state;
+  std::string failure_domain;
+  std::optional<int64_t> used_bytes;
+  std::optional<int64_t> capacity_bytes;
+  std::string url;
+  FTA_FIELDS(NodeRow, name, role, state, failure_domain, used_bytes, capacity_bytes, url)
+};
 
 std::string format_oldest(std::optional<double> age_s) { return age_s ? ", oldest " + format_duration(*age_s) : ""; }
 
@@ -64,6 +77,34 @@ Status explain_file(const Session& session, const std::string& path) {
   }
   session.print_outcome(to_json(reasons), reasons.empty() ? "The file has no queued archive or recall job" : text);
   return {};
+}
+
+Status list_tapes(const Session& session, catalog::DescribeTapes filter) {
+  std::vector<catalog::TapeRow> rows;
+  while (true) {
+    const auto page = FTA_TRY(session.client.call_admin(filter));
+    rows.insert(rows.end(), page.begin(), page.end());
+    if (std::ssize(page) < filter.limit) return session.print_rows<catalog::TapeRow>(rows);
+    filter.after_tape_id = page.back().tape_id;
+  }
+}
+
+Status list_nodes(const Session& session) {
+  const catalog::NodeList list = FTA_TRY(session.client.call_admin(catalog::ListNodes{}));
+  std::vector<NodeRow> rows;
+  for (const catalog::NodeInfo& node : list.nodes) {
+    if (node.is_removed) continue;
+    const char* state = !node.is_alive     ? "dead"
+                        : !node.is_ready   ? "starting"
+                        : node.is_draining ? (node.buffer.used_bytes > 0 ? "draining" : "drained")
+                        : node.incarnation == list.leader_incarnation ? "leader"
+                                                                      : "up";
+    NodeRow& row = rows.emplace_back(NodeRow{node.name, node.role, state, node.failure_domain, {}, {}, node.url});
+    if (node.role == Role::buffer)
+      std::tie(row.used_bytes, row.capacity_bytes) = std::pair(node.buffer.used_bytes, node.buffer.capacity_bytes);
+  }
+  std::ranges::sort(rows, {}, &NodeRow::name);
+  return session.print_rows<NodeRow>(rows);
 }
 
 }  // namespace fta::cli

@@ -1,4 +1,4 @@
-// `fta status`, `audit` and `explain`.
+// `fta status`, `audit`, `explain`, `tape ls` and `node ls`.
 #pragma once
 
 #include "cli/session.h"
@@ -11,5 +11,7 @@ Status show_status(const Session& session);
 Status run_audit(const Session& session, bool is_deep);
 
 Status explain_file(const Session& session, const std::string& path);
+Status list_tapes(const Session& session, catalog::DescribeTapes filter);
+Status list_nodes(const Session& session);
 
 }  // namespace fta::cli

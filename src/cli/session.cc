@@ -34,7 +34,7 @@ Status Session::wait_until(std::string_view description, const std::function<Res
     const double elapsed_s = get_monotonic_s() - started_at_s;
     const double remaining_s = timeout_s ? *timeout_s - elapsed_s : kMaxPollIntervalS;
     if (remaining_s <= 0) {
-      return make_error(ErrorCode::timeout, "gave up after {} (--timeout) waiting for {}", format_duration(elapsed_s),
+      return make_error(ErrorCode::timeout, "timed out after {} (--timeout) waiting for {}", format_duration(elapsed_s),
                         description);
     }
     sleep_for(std::min(std::clamp(elapsed_s / 20, kMinPollIntervalS, kMaxPollIntervalS), remaining_s));

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "common/api.h"
 #include "common/fault_point.h"
 #include "gateway/path_lists.h"
 #include "gateway/stage_requests.h"
@@ -16,10 +17,9 @@ Status delete_files(const Call& call) {
   FTA_FAULT_POINT("delete.before_bulk_commit");
   const catalog::DeleteFilesOutcome outcome = FTA_TRY(call.gateway.get_catalog().call(operation));
   FTA_FAULT_POINT("delete.after_bulk_commit");
-  json::array not_found;
-  for (const int64_t index : outcome.not_found_indexes) not_found.emplace_back(texts.at(index));
-  return call.exchange.respond_json(
-      json::value{{"deleted_count", outcome.deleted_count}, {"not_found", std::move(not_found)}});
+  DeleteOutcome response{outcome.deleted_count};
+  for (const int64_t index : outcome.not_found_indexes) response.not_found.push_back(texts.at(index));
+  return call.exchange.respond_json(response);
 }
 
 Status report_localities(const Call& call) {

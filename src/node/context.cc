@@ -5,9 +5,8 @@ namespace fta::node {
 void NodeContext::add_route(std::string method, std::string path, auth::Permission permission,
                             std::function<Status(http::Exchange&, const auth::Principal&)> handler) const {
   router.add_route(std::move(method), std::move(path),
-                   [&tokens = tokens, permission, handler = std::move(handler)](http::Exchange& exchange) -> Status {
-                     const auto principal =
-                         FTA_TRY(tokens.authenticate_bearer(exchange.get_request().headers.get("Authorization")));
+                   [*this, permission, handler = std::move(handler)](http::Exchange& exchange) -> Status {
+                     const auto principal = FTA_TRY(authenticate_request(exchange.get_request()));
                      FTA_TRY(principal->require_permission(permission));
                      return handler(exchange, *principal);
                    });
