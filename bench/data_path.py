@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from large_file import Cluster
+from local_cluster import Cluster
 
 GB = 1e9
 DRIVE_BYTES_PER_S = 400e6

@@ -9,7 +9,6 @@ import json
 import pathlib
 import re
 import subprocess
-import tempfile
 import threading
 import time
 import urllib.parse
@@ -17,6 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable, Iterator
 
 import psycopg2
+
+from local_cluster import BIN_DIRECTORY, Cluster, run_cluster, wait_until
 
 WARM_UP_S = 7
 RECOVERY_TIMEOUT_S = 120
@@ -29,15 +30,6 @@ LIMITS = {"takeover_s": 5, "reassignment_s": 10, "write_gap_s": 2, "second_repli
 Figures = dict[str, float]
 
 
-def wait_until(predicate: Callable[[], Any]) -> Any:
-    deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
-    while not (result := predicate()):
-        if time.monotonic() > deadline_s:
-            raise TimeoutError(f"{predicate} is still false after {RECOVERY_TIMEOUT_S} s")
-        time.sleep(0.05)
-    return result
-
-
 @dataclasses.dataclass
 class Load:
     """The results of Trial.apply_load, available when it ends."""
@@ -46,24 +38,14 @@ class Load:
     error_count: int = 0  # Wrong bytes, and operations that never succeeded.
 
 
-class Trial:
+class Trial(Cluster):
     """A fresh cluster. `fault` is the `fta cluster` command that fails a node."""
 
-    def __init__(self, bin_directory: pathlib.Path, directory: str, fault: str) -> None:
-        self.bin_directory, self.directory, self.fault = bin_directory, pathlib.Path(directory), fault
-        self.run_fta("cluster", "up")
-        self.description = json.loads((self.directory / "cluster.json").read_text())
-        self.connection = psycopg2.connect(
-            host="127.0.0.1", port=urllib.parse.urlsplit(self.get_leader("catalog")["url"]).port - 1, user="fta",
-            password=json.loads((self.directory / "ftad.json").read_text())["cluster"]["catalog_password"])
+    def __init__(self, cluster: Cluster, fault: str) -> None:
+        super().__init__(cluster.bin_directory, cluster.directory)
+        self.fault, self.description = fault, self.read_description()
+        self.connection = psycopg2.connect(**self.get_catalog_parameters())
         self.connection.autocommit = True
-
-    def run_fta(self, *arguments: str) -> bytes:
-        return subprocess.check_output([self.bin_directory / "fta", *arguments, "--dir", self.directory])
-
-    def get_leader(self, role: str) -> Any:
-        nodes = json.loads(self.run_fta("cluster", "status", "--json"))["nodes"]
-        return next(node for node in nodes if node["role"] == role and node["is_leader"])
 
     def query(self, sql: str, *parameters: Any) -> Any:
         """Returns the first value of the first row, or None."""
@@ -137,11 +119,11 @@ def measure_tape_server(trial: Trial) -> Figures:
         node_id = wait_until(lambda: trial.query(
             f"SELECT node_id FROM ({work}) work WHERE node_id IS NOT NULL GROUP BY 1 ORDER BY count(*) DESC"))
         failed_at_s = trial.fail_node(trial.query("SELECT name FROM nodes WHERE node_id = %s", node_id))
-        job_count = trial.query(f"""CREATE TEMPORARY TABLE stranded AS SELECT * FROM ({work}) work WHERE node_id = %s;
-                                    SELECT count(*) FROM stranded""", node_id)
+        job_count = trial.query(f"""CREATE TEMPORARY TABLE held_jobs AS SELECT * FROM ({work}) work WHERE node_id = %s;
+                                    SELECT count(*) FROM held_jobs""", node_id)
         wait_until(lambda: trial.query(f"""
-            SELECT count(*) = 0 FROM stranded JOIN ({work}) work USING (file_id, copy_number)
-            WHERE coalesce(work.node_id, stranded.node_id) = stranded.node_id"""))
+            SELECT count(*) = 0 FROM held_jobs JOIN ({work}) work USING (file_id, copy_number)
+            WHERE coalesce(work.node_id, held_jobs.node_id) = held_jobs.node_id"""))
         reassignment_s = time.monotonic() - failed_at_s
     return {"reassignment_s": reassignment_s, "job_count": job_count, "load_error_count": load.error_count}
 
@@ -153,10 +135,10 @@ def measure_buffer_node(trial: Trial) -> Figures:
             SELECT count(*) FROM (SELECT FROM entries JOIN replicas ON file_id = entry_id JOIN nodes USING (node_id)
                                   GROUP BY file_id HAVING count(*) FILTER (WHERE nodes.name <> %s) < 2) files""",
                            failed_node["name"])
-    failed_node, *survivors = [node for node in trial.description["nodes"] if node["role"] == "buffer"]
+    failed_node, *other_nodes = [node for node in trial.description["nodes"] if node["role"] == "buffer"]
     trial.run_fta("drive", "down", "--all")
     backlog = trial.run_stream(trial.description["endpoints"], *BACKLOG_ARGUMENTS, "--path=/backlog")
-    with trial.apply_load(13, [node["url"] for node in survivors]) as load:
+    with trial.apply_load(13, [node["url"] for node in other_nodes]) as load:
         failed_at_s = trial.fail_node(failed_node["name"])
         file_count = count_single_replica_files()
         wait_until(lambda: count_single_replica_files() == 0)
@@ -182,17 +164,13 @@ SCENARIOS: dict[str, Callable[[Trial], Figures]] = {
 
 
 def run_trial(bin_directory: pathlib.Path, scenario: str, fault: str) -> Figures:
-    with tempfile.TemporaryDirectory(prefix="fta-failover-") as directory:
-        try:
-            return SCENARIOS[scenario](Trial(bin_directory, directory, fault))
-        finally:
-            subprocess.run([bin_directory / "fta", "cluster", "down", "--dir", directory], stdout=subprocess.DEVNULL)
+    with run_cluster(bin_directory) as cluster:
+        return SCENARIOS[scenario](Trial(cluster, fault))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--bin-directory", type=pathlib.Path,
-                        default=pathlib.Path(__file__).parents[1] / "build/release/bin")
+    parser.add_argument("--bin-directory", type=pathlib.Path, default=BIN_DIRECTORY)
     parser.add_argument("--trial-count", type=int, default=5)
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--faults", nargs="+", choices=["kill", "pause"], default=["kill", "pause"])

@@ -8,16 +8,16 @@ and checks the peak resident size of every ftad process. Needs four times the fi
 import argparse
 import hashlib
 import json
-import re
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+
+from local_cluster import BIN_DIRECTORY, Cluster, run_cluster, wait_until
 
 ARCHIVE_PATH = "/bench/large-file"
 BLOCK_BYTES = 8 << 20
@@ -27,48 +27,21 @@ DISK_COPY_COUNT = 4  # Two replicas and two tape copies. The source is deleted a
 CLUSTER_DISK_BYTES = 2_000_000_000
 
 
-class Cluster:
-    def __init__(self, bin_directory: Path, directory: Path) -> None:
-        self.program, self.directory = bin_directory / "fta", directory
-
-    def run_fta(self, *arguments: str) -> str:
-        command = [str(self.program), *arguments, "--dir", str(self.directory)]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
-
-    def read_description(self) -> Any:
-        return json.loads((self.directory / "cluster.json").read_text())
-
-    def make_curl_command(self, path: str, *arguments: str) -> list[str]:
-        description = self.read_description()
-        return ["curl", "--silent", "--show-error", "--fail", "--location", "--noproxy", "*", *arguments,
-                "--header", f"Authorization: Bearer {description['admin_token']}", description["endpoints"][0] + path]
-
-    def post_json(self, path: str, body: object) -> Any:
-        command = self.make_curl_command(path, "--json", json.dumps(body))
-        return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout or "null")
-
-    def get_locality(self) -> str:
-        return str(self.post_json("/api/v1/archiveinfo", {"paths": [ARCHIVE_PATH]})[0]["locality"])
-
-    def list_pids(self) -> list[int]:
-        """Of the ftad processes."""
-        return [node["pid"] for node in self.read_description()["nodes"] if node["role"] != "catalog"]
-
-    def get_peak_resident_bytes(self) -> dict[str, int]:
-        peaks = {}
-        for node in self.read_description()["nodes"]:
-            if node["role"] != "catalog":
-                status = Path(f"/proc/{node['pid']}/status").read_text()
-                peaks[node["name"]] = 1024 * int(re.findall(r"VmHWM:\s*(\d+) kB", status)[0])
-        return peaks
+def make_curl_command(cluster: Cluster, path: str, *arguments: str) -> list[str]:
+    description = cluster.read_description()
+    return ["curl", "--silent", "--show-error", "--fail", "--location", "--noproxy", "*", *arguments,
+            "--header", f"Authorization: Bearer {description['admin_token']}", description["endpoints"][0] + path]
 
 
-def wait_until(predicate: Callable[[], bool], description: str) -> None:
+def post_json(cluster: Cluster, path: str, body: object) -> Any:
+    command = make_curl_command(cluster, path, "--json", json.dumps(body))
+    return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout or "null")
+
+
+def wait_for_locality(cluster: Cluster, locality: str, description: str) -> None:
     start_s = time.monotonic()
-    while not predicate():
-        if time.monotonic() - start_s > STEP_TIMEOUT_S:
-            sys.exit(f"the file was not {description} within {STEP_TIMEOUT_S} s")
-        time.sleep(0.2)
+    wait_until(lambda: post_json(cluster, "/api/v1/archiveinfo", {"paths": [ARCHIVE_PATH]})[0]["locality"] == locality,
+               f"the file is {description}", STEP_TIMEOUT_S, interval_s=0.2)
     print(f"{description} in {time.monotonic() - start_s:.1f} s", flush=True)
 
 
@@ -86,7 +59,7 @@ def write_random_file(path: Path, size: int) -> str:
 def download_file(cluster: Cluster) -> str:
     """Returns the SHA-256 of the content."""
     digest = hashlib.sha256()
-    with subprocess.Popen(cluster.make_curl_command(ARCHIVE_PATH), stdout=subprocess.PIPE) as curl:
+    with subprocess.Popen(make_curl_command(cluster, ARCHIVE_PATH), stdout=subprocess.PIPE) as curl:
         while curl.stdout and (block := curl.stdout.read(BLOCK_BYTES)):
             digest.update(block)
     if curl.returncode != 0:
@@ -97,18 +70,18 @@ def download_file(cluster: Cluster) -> str:
 def check_round_trip(cluster: Cluster, source_path: Path, size: int) -> None:
     expected_digest = write_random_file(source_path, size)
     start_s = time.monotonic()
-    subprocess.run(cluster.make_curl_command(ARCHIVE_PATH, "--upload-file", str(source_path)), check=True)
+    subprocess.run(make_curl_command(cluster, ARCHIVE_PATH, "--upload-file", str(source_path)), check=True)
     print(f"uploaded {size / 1e9:g} GB in {time.monotonic() - start_s:.1f} s", flush=True)
     source_path.unlink()
 
-    wait_until(lambda: cluster.get_locality() == "DISK_AND_TAPE", "archived")
+    wait_for_locality(cluster, "DISK_AND_TAPE", "archived")
     for directory in cluster.read_description()["library_directories"]:
         if not any(path.stat().st_size > size for path in Path(directory).glob("*.tape")):
             sys.exit(f"no tape in {directory} holds {size} bytes")
-    cluster.post_json("/api/v1/release/none", {"paths": [ARCHIVE_PATH]})
-    wait_until(lambda: cluster.get_locality() == "TAPE", "evicted")
-    cluster.post_json("/api/v1/stage", {"files": [{"path": ARCHIVE_PATH}]})
-    wait_until(lambda: cluster.get_locality() == "DISK_AND_TAPE", "recalled")
+    post_json(cluster, "/api/v1/release/none", {"paths": [ARCHIVE_PATH]})
+    wait_for_locality(cluster, "TAPE", "evicted")
+    post_json(cluster, "/api/v1/stage", {"files": [{"path": ARCHIVE_PATH}]})
+    wait_for_locality(cluster, "DISK_AND_TAPE", "recalled")
 
     start_s = time.monotonic()
     digest = download_file(cluster)
@@ -125,7 +98,7 @@ def check_round_trip(cluster: Cluster, source_path: Path, size: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size-bytes", type=int, default=10_000_000_000)
-    parser.add_argument("--bin-directory", type=Path, default=Path(__file__).resolve().parents[1] / "build/release/bin")
+    parser.add_argument("--bin-directory", type=Path, default=BIN_DIRECTORY)
     parser.add_argument("--temporary-directory", type=Path, default=Path(tempfile.gettempdir()))
     arguments = parser.parse_args()
     size = arguments.size_bytes
@@ -133,15 +106,10 @@ def main() -> None:
     if not 0 < size <= max_size:
         parser.error(f"--size-bytes must be from 1 to {max_size}, given the free disk space")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("interrupted"))
-    with tempfile.TemporaryDirectory(prefix="fta-large-file-", dir=arguments.temporary_directory) as directory:
-        cluster = Cluster(arguments.bin_directory, Path(directory))
-        capacity = max(2 * size, 10**9)
-        cluster.run_fta("cluster", "up", f"--set=buffer_capacity_bytes={capacity}",
-                        f"--set=tape_capacity_bytes={capacity}")
-        try:
-            check_round_trip(cluster, Path(directory) / "source", size)
-        finally:
-            cluster.run_fta("cluster", "down")
+    capacity = max(2 * size, 10**9)
+    with run_cluster(arguments.bin_directory, [f"buffer_capacity_bytes={capacity}", f"tape_capacity_bytes={capacity}"],
+                     arguments.temporary_directory) as cluster:
+        check_round_trip(cluster, cluster.directory / "source", size)
 
 
 if __name__ == "__main__":

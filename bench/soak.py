@@ -28,7 +28,7 @@ import psutil
 import psycopg2
 import requests
 
-from large_file import Cluster
+from local_cluster import BIN_DIRECTORY, Cluster, run_cluster
 
 RECLAIM_DEADLINE_S = 300
 SETTINGS = {
@@ -135,12 +135,7 @@ def sample_processes(description: Any) -> Sample:
 
 
 def sample_tables(cluster: Cluster) -> Sample:
-    config = json.loads((cluster.directory / "ftad.json").read_text())["cluster"]
-    members = [node for node in config["nodes"] if node["role"] == "catalog"]
-    with contextlib.closing(psycopg2.connect(
-            host=",".join(node["host"] for node in members), port=",".join(str(node["port"]) for node in members),
-            user="fta", dbname="fta", password=config["catalog_password"], target_session_attrs="primary",
-            connect_timeout=10)) as connection:
+    with contextlib.closing(psycopg2.connect(**cluster.get_catalog_parameters())) as connection:
         cursor = connection.cursor()
         cursor.execute("SELECT 'table_bytes:' || relname, pg_table_size(relid) FROM pg_stat_user_tables UNION ALL "
                        "SELECT 'index_bytes:' || indexrelname, pg_relation_size(indexrelid) FROM pg_stat_user_indexes")
@@ -201,23 +196,20 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=1800)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--samples", type=argparse.FileType("w"), default="/dev/null", help="gets JSON Lines")
-    parser.add_argument("--bin-directory", type=Path, default=Path(__file__).resolve().parents[1] / "build/release/bin")
+    parser.add_argument("--bin-directory", type=Path, default=BIN_DIRECTORY)
     parser.add_argument("--temporary-directory", type=Path, default=Path(tempfile.gettempdir()))
     arguments = parser.parse_args()
     if arguments.duration_s < 60:
         parser.error("--duration-s must be at least 60")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("interrupted"))
-    with tempfile.TemporaryDirectory(prefix="fta-soak-", dir=arguments.temporary_directory) as directory:
-        cluster = Cluster(arguments.bin_directory, Path(directory))
-        cluster.run_fta("cluster", "up", *(f"--set={key}={value}" for key, value in SETTINGS.items()))
+    assignments = [f"{key}={value}" for key, value in SETTINGS.items()]
+    with run_cluster(arguments.bin_directory, assignments, arguments.temporary_directory) as cluster:
         try:
             failures = check_samples(run_load(cluster, arguments))
             print(cluster.run_fta("audit", "--deep"), end="")
         except RuntimeError:
             print(cluster.run_fta("status"), cluster.run_fta("tape", "ls"), sep="")
             raise
-        finally:
-            cluster.run_fta("cluster", "down")
     if failures:
         sys.exit("\n".join(failures))
 
