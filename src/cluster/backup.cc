@@ -1,5 +1,3 @@
-// A backup directory holds chains, `chain-N`. A chain has base backups, `base-N`, and the unbroken WAL from the oldest
-// of them, `wal`. A base backup is complete once it has its manifest, and a chain once it has `wal`.
 #include "cluster/backup.h"
 
 #include <spdlog/spdlog.h>
@@ -9,8 +7,9 @@
 #include <csignal>
 
 #include "catalog/membership.h"
-#include "cluster/host.h"
+#include "cluster/backup_directory.h"
 #include "cluster/postgresql.h"
+#include "cluster/process.h"
 #include "common/clock.h"
 #include "node/logging.h"
 
@@ -25,35 +24,6 @@ constexpr double kBaseRetryIntervalS = 60;
 constexpr double kStableStreamS = 5;
 constexpr int kMaxStreamFailureCount = 5;  // In a row on one primary; then the chain cannot be continued.
 constexpr size_t kKeptBaseCount = 2;
-
-// Returns the entries whose names start with `prefix` and which contain `required_name`, in name order.
-std::vector<fs::path> list_entries(const fs::path& directory, std::string_view prefix, const char* required_name = "") {
-  std::vector<fs::path> paths;
-  for (const fs::path& path : fs::directory_iterator(directory)) {
-    if (!path.filename().native().starts_with(prefix)) continue;
-    if (*required_name == '\0' || fs::exists(path / required_name)) paths.push_back(path);
-  }
-  std::sort(paths.begin(), paths.end());
-  return paths;
-}
-
-std::vector<fs::path> list_chains(const fs::path& directory) { return list_entries(directory, "chain-", "wal"); }
-std::vector<fs::path> list_bases(const fs::path& chain) { return list_entries(chain, "base-", "backup_manifest"); }
-
-std::vector<fs::path> list_segments(const fs::path& base) {
-  std::vector<fs::path> paths = list_entries(base / "pg_wal", "0");
-  std::erase_if(paths, [](const fs::path& path) { return path.has_extension(); });
-  FTA_CHECK(!paths.empty());
-  return paths;
-}
-
-// Returns the path of the entry that follows `existing`, after removing what an interrupted attempt left there.
-fs::path prepare_next_entry(const fs::path& directory, std::string_view prefix, const std::vector<fs::path>& existing) {
-  const int index = existing.empty() ? 0 : std::stoi(existing.back().filename().native().substr(prefix.size())) + 1;
-  fs::path path = directory / fmt::format("{}{:08}", prefix, index);
-  fs::remove_all(path);
-  return path;
-}
 
 // Must be used by one thread, with which its children end.
 class BackupNode {
@@ -168,15 +138,6 @@ class BackupNode {
   int failure_count_ = 0;
 };
 
-// Two copies of a segment are zero-padded prefixes of the same bytes, so the longer prefix wins.
-Status merge_wal_file(const fs::path& source, const fs::path& wal_directory) {
-  const fs::path destination = wal_directory / (source.extension() == ".partial" ? source.stem() : source.filename());
-  const std::string content = FTA_TRY(read_file(source));
-  const auto get_length = [](const std::string& bytes) { return bytes.find_last_not_of('\0') + 1; };
-  const size_t existing_length = fs::exists(destination) ? get_length(FTA_TRY(read_file(destination))) : 0;
-  return get_length(content) > existing_length ? replace_file(destination, content) : Status();
-}
-
 }  // namespace
 
 std::string get_backup_slot_name(const NodeConfig& node) {
@@ -224,36 +185,6 @@ Status run_backup_node(const fs::path& config_path, const std::string& name) {
     const std::lock_guard lock(mutex);
     if (std::exchange(alarm, message) != message && !message.empty()) spdlog::warn("{}", message);
   }
-}
-
-Status restore_catalog(const fs::path& directory, const std::string& name, const fs::path& backup_directory) {
-  const File lock = FTA_TRY(Host::lock(directory));
-  Host host = FTA_TRY(Host::open(directory));
-  const NodeStatus& node = *FTA_TRY(host.find_node(name));
-  if (node.role != Role::catalog || node.pid != 0) {
-    return make_error(ErrorCode::invalid_argument, "{} must be a catalog member that is down", name);
-  }
-  const fs::path destination = fs::path(node.data_directory) / Postgresql::kDataDirectory;
-  if (fs::exists(destination)) {
-    return make_error(ErrorCode::already_exists, "{} exists; move it away first", destination.string());
-  }
-  const std::vector<fs::path> chains = list_chains(backup_directory);
-  const fs::path chain = chains.empty() ? backup_directory : chains.back();
-  const std::vector<fs::path> bases = list_bases(chain);
-  if (bases.empty()) return make_error(ErrorCode::not_found, "{} has no complete base backup", chain.string());
-
-  const fs::path programs = host.get_config().settings.postgresql_bin_directory;
-  const fs::path staging = destination.string() + ".new";
-  FTA_TRY(create_synced_directories(node.data_directory));
-  fs::remove_all(staging);
-  fs::copy(bases.back(), staging, fs::copy_options::recursive);
-  FTA_TRY(run_child({programs / "pg_verifybackup", "--quiet", staging}));
-  for (const fs::path& path : list_entries(chain / "wal", "0")) FTA_TRY(merge_wal_file(path, staging / "pg_wal"));
-  FTA_TRY(run_child({FTA_TRY(find_program("sync")), "--file-system", staging}));
-  FTA_TRY(remove_file(fs::path(node.data_directory) / Postgresql::kChangeMarker));
-  FTA_TRY(rename_file(staging, destination));
-  fmt::print("Restored {} from {}. It replays the WAL when it starts.\n", name, bases.back().string());
-  return sync_directory(node.data_directory);
 }
 
 }  // namespace fta::cluster
