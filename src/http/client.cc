@@ -133,11 +133,6 @@ class PooledStream final : public Stream {
     return connection_->write_body(parts);
   }
 
-  Status write_file(const File& file, int64_t offset, int64_t size) override {
-    FTA_TRY(begin_write());
-    return connection_->write_file(file, offset, size);
-  }
-
   Status finish_request() override {
     FTA_TRY(begin_write());
     FTA_TRY(connection_->finish_message());

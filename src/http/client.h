@@ -5,7 +5,7 @@
 #include <span>
 #include <stop_token>
 
-#include "common/file.h"
+#include "common/result.h"
 #include "http/message.h"
 
 namespace fta::http {
@@ -40,7 +40,6 @@ class Stream {
   // After a failed write, read_response can still return the refusal that caused it.
   virtual Status write(std::span<const std::string_view> parts) = 0;
   Status write(std::string_view data) { return write(std::span(&data, 1)); }
-  virtual Status write_file(const File& file, int64_t offset, int64_t size) = 0;
   // Ends the request body, without waiting for the response. Fails if fewer bytes than announced were written.
   virtual Status finish_request() = 0;
 

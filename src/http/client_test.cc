@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include <cstdlib>
+#include <filesystem>
 #include <future>
 
 #include "common/random.h"
@@ -155,15 +156,13 @@ class TlsTest : public LoopbackTest {
   const Client trusting_client{{.tls_ca_file = certificate_file}};
 };
 
-TEST_F(TlsTest, TransfersBodiesAndFiles) {
+TEST_F(TlsTest, TransfersLargeBodies) {
   start_tls_server("IP:127.0.0.1");
   const std::string bytes = generate_bytes(8'000'000);
-  const File file = File::open(directory + "/data", O_RDWR | O_CREAT).value();
-  ASSERT_TRUE(file.write_at(0, bytes));
   for (const std::optional<int64_t> length : {std::optional<int64_t>(8'000'001), std::optional<int64_t>()}) {
     const auto stream = trusting_client.open_upload({.method = "PUT", .url = get_tls_url("127.0.0.1")}, length).value();
     ASSERT_EQ(stream->await_continue(), true);
-    ASSERT_TRUE(stream->write("x") && stream->write_file(file, 0, std::ssize(bytes)) && stream->finish_request());
+    ASSERT_TRUE(stream->write("x") && stream->write(bytes) && stream->finish_request());
     EXPECT_TRUE(stream->read_response().value().body == "x" + bytes);
   }
   EXPECT_EQ(server->get_connection_count(), 1);

@@ -207,15 +207,6 @@ Status Connection::write_body(std::span<const std::string_view> parts) {
   return record_write(socket_->write({output.data(), output.size()}));
 }
 
-Status Connection::write_file(const File& file, int64_t offset, int64_t size) {
-  if (size == 0 || framing_ == Framing::discarded) return write_status_;
-  FTA_TRY(begin_body_part(size));
-  FTA_TRY(flush());
-  FTA_TRY(record_write(socket_->write_file(file, offset, size)));
-  if (framing_ == Framing::chunked) pending_output_ = "\r\n";
-  return {};
-}
-
 Status Connection::flush() {
   FTA_TRY(write_status_);
   return record_write(socket_->write(std::array<std::string_view, 1>{pending_output_}));

@@ -47,7 +47,6 @@ class Connection {
   Status begin_message(std::string start, const Headers& headers, Framing framing,
                        std::optional<int64_t> content_length);
   Status write_body(std::span<const std::string_view> parts);
-  Status write_file(const File& file, int64_t offset, int64_t size);
   Status flush();
   Status finish_message();
 

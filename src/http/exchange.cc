@@ -80,11 +80,6 @@ class ConnectionExchange final : public Exchange {
     return connection_.write_body(parts);
   }
 
-  Status write_file(const File& file, int64_t offset, int64_t size) override {
-    FTA_CHECK(has_begun_response());
-    return connection_.write_file(file, offset, size);
-  }
-
   bool has_begun_response() const override { return status_ != 0; }
   bool is_peer_closed() const override { return connection_.get_socket().is_peer_closed(); }
   std::stop_token get_stop_token() const override { return stop_; }

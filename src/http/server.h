@@ -7,7 +7,7 @@
 #include <span>
 #include <stop_token>
 
-#include "common/file.h"
+#include "common/result.h"
 #include "http/message.h"
 
 namespace fta::http {
@@ -55,8 +55,6 @@ class Exchange {
   virtual Status begin_response(int status, const Headers& headers, std::optional<int64_t> content_length) = 0;
   virtual Status write(std::span<const std::string_view> parts) = 0;
   Status write(std::string_view data) { return write(std::span(&data, 1)); }
-  // Writes a range of `file`, with sendfile(2) unless the connection uses TLS.
-  virtual Status write_file(const File& file, int64_t offset, int64_t size) = 0;
   virtual bool has_begun_response() const = 0;
 
   // Sends a complete response.

@@ -170,16 +170,13 @@ TEST_F(ServerTest, ClientDetectsAbortedResponses) {
   }
 }
 
-TEST_F(ServerTest, StreamsPartsAndFileRanges) {
+TEST_F(ServerTest, StreamsParts) {
   const std::string bytes = generate_bytes(8 << 20);
-  const std::string path = testing::TempDir() + generate_random_id();
-  const File file = File::open(path, O_RDWR | O_CREAT).value();
-  ASSERT_TRUE(remove_file(path) && file.write_at(0, bytes));
   const int64_t range_bytes = std::ssize(bytes) - 1;
   router.add_route("*", "/file", [&](Exchange& exchange) -> Status {
     const bool is_chunked = exchange.get_request().query.contains("chunked");
     FTA_TRY(exchange.begin_response(200, {}, is_chunked ? std::nullopt : std::optional(2 * range_bytes + 2)));
-    FTA_TRY(exchange.write_file(file, 1, range_bytes));
+    FTA_TRY(exchange.write(bytes.substr(1)));
     return exchange.write(std::array<std::string_view, 3>{"<", "", bytes});
   });
   for (const char* target : {"/file", "/file?chunked"}) {

@@ -5,7 +5,6 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
-#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -14,7 +13,6 @@
 #include <boost/container/small_vector.hpp>
 #include <climits>
 #include <cmath>
-#include <csignal>
 #include <system_error>
 
 #include "common/clock.h"
@@ -24,22 +22,10 @@ namespace {
 
 constexpr int kSocketType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr size_t kTlsRecordBytes = 16 << 10;
-constexpr int64_t kFileBlockBytes = 256 << 10;
 
 using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
 std::string describe_errno(int number = errno) { return std::generic_category().message(number); }
-
-std::string describe_tls_error() {
-  const unsigned long number = ERR_get_error();
-  ERR_clear_error();
-  if (ERR_SYSTEM_ERROR(number)) return describe_errno(ERR_GET_REASON(number));
-  const char* reason = ERR_reason_error_string(number);
-  return reason != nullptr ? reason : "connection closed";
-}
-
-// sendfile(2) and OpenSSL cannot pass MSG_NOSIGNAL.
-void ignore_sigpipe() { [[maybe_unused]] static const auto previous_handler = std::signal(SIGPIPE, SIG_IGN); }
 
 void enable_option(int descriptor, int level, int option) {
   const int enabled = 1;
@@ -78,39 +64,7 @@ std::pair<std::string, int> get_local_address(int descriptor) {
   return {host.data(), std::stoi(port.data())};
 }
 
-TlsContext create_tls_context(const SSL_METHOD* method) {
-  ignore_sigpipe();
-  TlsContext context(SSL_CTX_new(method), SSL_CTX_free);
-  FTA_CHECK(context != nullptr);
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  // HTTP's own framing detects truncation.
-  SSL_CTX_set_options(context.get(), SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_read_ahead(context.get(), 1);
-  return context;
-}
-
 }  // namespace
-
-Result<TlsContext> create_server_tls_context(const std::string& certificate_file, const std::string& key_file) {
-  TlsContext context = create_tls_context(TLS_server_method());
-  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context.get()) != 1) {
-    return make_error(ErrorCode::invalid_argument, "load tls_certificate_file '{}' and tls_key_file '{}': {}",
-                      certificate_file, key_file, describe_tls_error());
-  }
-  return context;
-}
-
-Result<TlsContext> create_client_tls_context(const std::string& ca_file) {
-  TlsContext context = create_tls_context(TLS_client_method());
-  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
-  if ((ca_file.empty() ? SSL_CTX_set_default_verify_paths(context.get())
-                       : SSL_CTX_load_verify_file(context.get(), ca_file.c_str())) != 1) {
-    return make_error(ErrorCode::invalid_argument, "load tls_ca_file '{}': {}", ca_file, describe_tls_error());
-  }
-  return context;
-}
 
 Result<std::unique_ptr<Socket>> Socket::connect(const std::string& host, int port, double timeout_s,
                                                 const std::stop_token& stop) {
@@ -249,27 +203,6 @@ Status Socket::write_tls(std::span<const std::string_view> parts) {
     FTA_TRY(write_all(part));
   }
   return write_all(joined);
-}
-
-Status Socket::write_file(const File& file, int64_t offset, int64_t size) {
-  ignore_sigpipe();
-  std::string block(tls_ != nullptr ? std::min(size, kFileBlockBytes) : 0, '\0');
-  for (const int64_t end = offset + size; offset < end;) {
-    size_t sent_bytes = 0;
-    if (tls_ != nullptr) {
-      sent_bytes = FTA_TRY(file.read_at(offset, {block.data(), std::min<size_t>(block.size(), end - offset)}));
-      FTA_TRY(write_tls(std::array{std::string_view(block.data(), sent_bytes)}));
-    } else {
-      sent_bytes = FTA_TRY(run_system_call(POLLOUT, "send a file to", [&] {
-        off_t position = offset;
-        return sendfile(descriptor_, file.get_descriptor(), &position, end - offset);
-      }));
-    }
-    if (sent_bytes == 0)
-      return make_error(ErrorCode::io_error, "{} ends at {}, before {}", file.get_path(), offset, end);
-    offset += static_cast<int64_t>(sent_bytes);
-  }
-  return {};
 }
 
 void Socket::shut_down_writing() {

@@ -1,8 +1,6 @@
 // TCP sockets with optional TLS, timeouts and cancellation. Internal to this module.
 #pragma once
 
-#include <openssl/types.h>
-
 #include <functional>
 #include <limits>
 #include <memory>
@@ -11,15 +9,9 @@
 #include <stop_token>
 #include <string>
 
-#include "common/file.h"
+#include "http/tls_context.h"
 
 namespace fta::http {
-
-using TlsContext = std::shared_ptr<SSL_CTX>;
-
-Result<TlsContext> create_server_tls_context(const std::string& certificate_file, const std::string& key_file);
-// An empty `ca_file` selects the system's authorities.
-Result<TlsContext> create_client_tls_context(const std::string& ca_file);
 
 // Used by one thread at a time. Failures are `unavailable`, `timeout` or `cancelled`.
 class Socket {
@@ -49,7 +41,6 @@ class Socket {
   // Returns 0 at the end of the stream.
   Result<size_t> read_some(std::span<char> buffer);
   Status write(std::span<const std::string_view> parts);
-  Status write_file(const File& file, int64_t offset, int64_t size);
   void shut_down_writing();
 
   // Neither blocks.
