@@ -50,6 +50,7 @@ See [fault-campaign-machines.md](fault-campaign-machines.md).
 | The catalog waits for all three members for ever, because one cannot start (seed 103) | It had a newer timeline's history file, and Patroni restarted PostgreSQL without the supervisor's removal of such files | With no primary, the supervisor restarts a member that has those files and does not answer | `test_member_that_has_fetched_the_history_of_an_earlier_fork_starts[True]` |
 | Deleted files stay on tape after a library returns with an old disk, against P3 (seed 15) | The tapes were scratch with no dead bytes, so their loss ordered no erase mount. An erased tail that came back was not noticed at all | A loss makes the tape due for a relabel, and the library scan reports tails | `test_deleted_file_that_an_old_disk_brings_back_is_erased_again` |
 | A paused tape server's jobs wait 15.5 s, against 5 to 6 s after SIGKILL | The next write mount chose the same tape, and waited 11 s for a cartridge that the paused process held | Expiry makes the server's tapes unmountable for 4 s | `test_tape_of_an_expired_server_is_avoided_at_first`; `bench/failover.py` |
+| A bulk delete of two paths misses a file that a MOVE takes from one to the other, and reports both as not found (seed 230; 261 of 1,000 synchronized attempts) | It locked only the names that it found | It locks an absent name with a placeholder entry, at 90 us each. A final check of the absent names would not be linearizable, and the exclusive namespace lock would stop all uploads | `test_bulk_delete_finds_a_file_that_moves_between_its_paths`, `test_upload_waits_for_a_bulk_delete_that_found_its_path_absent` |
 
 With that fix the worst of five pauses fell from 15.7 s to 4.3 s, and of five kills from 6.1 s to 4.2 s. The fix at first
 left out a mount that had not begun, although a server that is paused in the middle of the load holds the cartridge too.

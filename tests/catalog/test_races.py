@@ -3,6 +3,8 @@
 import concurrent.futures
 import time
 
+import pytest
+
 
 def run_overlapping(catalog, first, second):
     """Each argument is (function, request). Returns both responses. Fails unless `second` waits for `first`."""
@@ -118,3 +120,35 @@ def test_step_that_waited_for_an_election_is_fenced(catalog):
     election = catalog.register("standby", "scheduler") | {"observed_term": catalog.term}
     _, outcome = run_overlapping(catalog, ("acquire_leadership", election), ("reclaim_tapes", {"term": catalog.term}))
     assert outcome["error_code"] == "fenced"
+
+
+def build_bulk_delete(catalog, *paths):
+    return "delete_files", {"identity": catalog.create_identity(), "paths": paths}
+
+
+@pytest.mark.parametrize("destination", ["/a/file", "/absent/file", "/b/a", "/c/file"])
+def test_bulk_delete_finds_a_file_that_moves_between_its_paths(catalog, destination):
+    catalog.put("/a/other")
+    catalog.put("/b/file")
+    _, outcome = run_overlapping(catalog, build_move(catalog, "/b/file", destination),
+                                 build_bulk_delete(catalog, "/b/file", destination))
+    assert outcome == {"deleted_count": 1, "not_found_indexes": [0]}
+    assert catalog.look_up(destination)["error_code"] == "not_found"
+
+
+@pytest.mark.parametrize("path", ["/a/new", "/absent/directory/new"])
+def test_upload_waits_for_a_bulk_delete_that_found_its_path_absent(catalog, path):
+    catalog.put("/a/file")
+    outcome, upload = run_overlapping(catalog, build_bulk_delete(catalog, "/a/file", path, "/never/created"),
+                                      ("commit_upload", catalog.begin_upload(path)))
+    assert outcome == {"deleted_count": 1, "not_found_indexes": [1, 2]}
+    assert catalog.look_up(path)["file_id"] == upload["file_id"]
+    assert catalog.look_up("/never")["error_code"] == "not_found"
+
+
+def test_bulk_delete_of_no_file_reports_every_path(catalog):
+    catalog.put("/directory/file")
+    for paths in ([], ["/absent/file", "/directory", "/directory/file/below", "/"]):
+        function, request = build_bulk_delete(catalog, *paths)
+        assert catalog.require(function, **request) == {"deleted_count": 0,
+                                                        "not_found_indexes": list(range(len(paths)))}

@@ -72,8 +72,9 @@ BEGIN
   RETURN (SELECT path FROM select_path(id));
 END $$;
 
--- Precondition: the namespace is locked. Returns the directory's id, or null if a component is a file.
-CREATE FUNCTION create_directories(path text) RETURNS bigint LANGUAGE plpgsql AS $$
+-- Precondition: the namespace is locked. Returns the directory's id, or null if a component is a file, whose name is
+-- then locked. A placeholder has a negative id, and the caller removes it before the commit: it locks an absent name.
+CREATE FUNCTION create_directories(path text, is_placeholder boolean = false) RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
   directory_id bigint := 1;
   child_id bigint;
@@ -82,8 +83,11 @@ BEGIN
   FOREACH component IN ARRAY string_to_array(substr(path, 2), '/') LOOP
     LOOP
       SELECT entry_id INTO child_id FROM entries WHERE parent_id = directory_id AND name = component;
-      EXIT WHEN FOUND;
-      PERFORM insert_entry(nextval('directory_ids'), directory_id, component);
+      IF is_file_id(child_id) THEN
+        SELECT entry_id INTO child_id FROM entries WHERE parent_id = directory_id AND name = component FOR UPDATE;
+      END IF;
+      EXIT WHEN child_id IS NOT NULL;
+      PERFORM insert_entry(nextval('directory_ids') * CASE WHEN is_placeholder THEN -1 ELSE 1 END, directory_id, component);
     END LOOP;
     IF is_file_id(child_id) THEN RETURN NULL; END IF;
     directory_id := child_id;

@@ -108,6 +108,13 @@ BEGIN
   RETURN store_outcome(request, 'delete ' || path, coalesce(outcome, '{}'));
 END $$;
 
+-- Returns the file's id, or null if the name is absent or a directory.
+CREATE FUNCTION detach_file(directory_id bigint, file_name text, OUT file_id bigint) LANGUAGE plpgsql AS $$
+BEGIN
+  DELETE FROM entries WHERE parent_id = directory_id AND name = file_name AND NOT is_directory RETURNING entry_id INTO file_id;
+END $$;
+
+-- Absent names are locked too. Otherwise a file that moves between two listed paths could be missed at both.
 CREATE FUNCTION delete_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   paths text[] := to_text_array(request->'paths');
@@ -120,20 +127,30 @@ DECLARE
   deleted_ids bigint[] := '{}';
   deleted_paths text[] := '{}';
   not_found_indexes bigint[] := '{}';
+  has_files boolean;
 BEGIN
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM lock_namespace(false);
+  -- A list without files, such as a repeated one, needs only one snapshot. Locking an absent name costs six lookups.
+  has_files := is_file_id((resolve_path(paths[1])).entry_id);
+  IF has_files IS NOT TRUE THEN has_files := EXISTS (SELECT FROM unnest(resolve_paths(paths)) id WHERE is_file_id(id)); END IF;
   -- Sorted, so that each directory is resolved once and concurrent calls lock names in one order.
   FOR target IN SELECT get_parent_path(path) COLLATE "C" parent_path, get_base_name(path) COLLATE "C" base_name,
                        min(number) - 1 path_index
                 FROM unnest(paths) WITH ORDINALITY listed (path, number) GROUP BY 1, 2 ORDER BY 1, 2 LOOP
-    IF target.parent_path IS DISTINCT FROM directory_path THEN
+    IF NOT has_files THEN
+      not_found_indexes := not_found_indexes || target.path_index;
+      CONTINUE;
+    ELSIF target.parent_path IS DISTINCT FROM directory_path THEN
       directory_path := target.parent_path;
       directory := resolve_path(directory_path);
     END IF;
-    DELETE FROM entries WHERE parent_id = directory.entry_id AND name = target.base_name AND NOT is_directory
-    RETURNING entry_id INTO deleted_id;
-    IF NOT FOUND THEN
+    deleted_id := detach_file(directory.entry_id, target.base_name);
+    IF deleted_id IS NULL AND create_directories(directory_path || '/' || target.base_name, is_placeholder => true) IS NULL THEN
+      directory := resolve_path(directory_path);
+      deleted_id := detach_file(directory.entry_id, target.base_name);
+    END IF;
+    IF deleted_id IS NULL THEN
       not_found_indexes := not_found_indexes || target.path_index;
     ELSIF directory.is_protected THEN
       outcome := fail_protected(directory_path || '/' || target.base_name);
@@ -143,6 +160,7 @@ BEGIN
       deleted_paths := deleted_paths || (directory_path || '/' || target.base_name);
     END IF;
   END LOOP;
+  IF not_found_indexes <> '{}' THEN DELETE FROM entries WHERE entry_id < 0; END IF;
   IF deleted_ids <> '{}' THEN
     PERFORM queue_purge(deleted_ids, get_time()), log_delete(request#>>'{identity,user}', 'delete', deleted_paths);
   END IF;
