@@ -132,7 +132,7 @@ BEGIN
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM lock_namespace(false);
   -- A list without files, such as a repeated one, needs only one snapshot. Locking an absent name costs six lookups.
-  has_files := is_file_id((resolve_path(paths[1])).entry_id);
+  has_files := is_file_id((resolve_path(coalesce(paths[1], '/'))).entry_id);
   IF has_files IS NOT TRUE THEN has_files := EXISTS (SELECT FROM unnest(resolve_paths(paths)) id WHERE is_file_id(id)); END IF;
   -- Sorted, so that each directory is resolved once and concurrent calls lock names in one order.
   FOR target IN SELECT get_parent_path(path) COLLATE "C" parent_path, get_base_name(path) COLLATE "C" base_name,
