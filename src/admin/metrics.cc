@@ -77,7 +77,7 @@ std::string format_metrics(const catalog::ClusterStatus& status) {
   for (const catalog::PoolStatus& pool : tape.pools) {
     add_sample(families, {"scratch_tapes", pool.scratch_tape_count, "Empty tapes that are enabled."},
                {{"pool", pool.name}});
-    add_sample(families, {"pool_free_bytes", pool.free_bytes, "Room on tapes that take writes."},
+    add_sample(families, {"pool_free_bytes", pool.free_bytes, "Space on tapes that take writes."},
                {{"pool", pool.name}});
   }
   for (const auto& [name, value] : counters) {

@@ -37,9 +37,11 @@ bool Principal::has_permission(Permission permission, std::string_view path) con
          });
 }
 
-bool Principal::allows_anywhere(Permission permission) const { return allows_at_or_below(permission, "/"); }
+bool Principal::has_permission_anywhere(Permission permission) const {
+  return has_permission_at_or_below(permission, "/");
+}
 
-bool Principal::allows_at_or_below(Permission permission, std::string_view directory) const {
+bool Principal::has_permission_at_or_below(Permission permission, std::string_view directory) const {
   return has_permission(permission, directory) || std::ranges::any_of(grants, [&](const Grant& grant) {
            return grant.permission == permission && is_within_directory(grant.directory, directory);
          });

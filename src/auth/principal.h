@@ -34,9 +34,9 @@ struct Principal {
   // `path` must be canonical.
   bool has_permission(Permission permission, std::string_view path = "/") const;
   // True if `permission` is granted on some path.
-  bool allows_anywhere(Permission permission) const;
+  bool has_permission_anywhere(Permission permission) const;
   // True if `permission` is granted on `directory` or on a path below it, as needed to create or stat an ancestor.
-  bool allows_at_or_below(Permission permission, std::string_view directory) const;
+  bool has_permission_at_or_below(Permission permission, std::string_view directory) const;
   // Like allows, but returns permission_denied.
   Status require_permission(Permission permission, std::string_view path = "/") const;
 };

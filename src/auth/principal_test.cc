@@ -36,10 +36,10 @@ TEST(PrincipalTest, ScopesCoverWholeComponentsBelowTheBaseDirectory) {
   EXPECT_TRUE(principal.has_permission(Permission::read, "/vo/a b/c"));
   for (const char* path : {"/vo/a bc", "/vo", "/a b", "/"})
     EXPECT_FALSE(principal.require_permission(Permission::read, path));
-  EXPECT_TRUE(principal.allows_at_or_below(Permission::read, "/vo"));
-  EXPECT_FALSE(principal.allows_at_or_below(Permission::read, "/vo/a"));
-  EXPECT_TRUE(principal.allows_anywhere(Permission::read));
-  EXPECT_FALSE(principal.allows_anywhere(Permission::create));
+  EXPECT_TRUE(principal.has_permission_at_or_below(Permission::read, "/vo"));
+  EXPECT_FALSE(principal.has_permission_at_or_below(Permission::read, "/vo/a"));
+  EXPECT_TRUE(principal.has_permission_anywhere(Permission::read));
+  EXPECT_FALSE(principal.has_permission_anywhere(Permission::create));
 }
 
 TEST(PrincipalTest, AStorageScopeNeedsAValidPath) {

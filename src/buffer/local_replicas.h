@@ -43,7 +43,7 @@ class LocalReplicas {
   // Opens a replica without a reference, and checks its footer against `file`.
   Result<ReplicaFileReader> open_file(ReplicaId replica_id, const FileRecord& file) const;
 
-  // Suspects are replicas that await the repairer's verdict.
+  // Suspects are replicas that await verification by the repairer.
   void add_suspect(const catalog::ReplicaRecord& replica);
   std::optional<catalog::ReplicaRecord> take_suspect();
 

@@ -210,7 +210,7 @@ TEST_F(PeersTest, PassesOnTheNodesRefusal) {
   EXPECT_TRUE(peers.is_reachable(url));
 }
 
-TEST_F(PeersTest, AvoidsASilentNodeUntilItAnswers) {
+TEST_F(PeersTest, AvoidsAnUnresponsiveNodeUntilItAnswers) {
   is_paused = true;
   EXPECT_EQ(peers.open_sink(url, {.key = {ReplicaId{1}, kFileId}}).error().code, ErrorCode::unavailable);
   EXPECT_FALSE(peers.is_reachable(url));

@@ -25,7 +25,7 @@ inline bool accepts_replicas(const catalog::NodeInfo& node) {
 }
 
 // Orders the nodes that accept replicas: the local one unless it is much fuller than the others, then those that report
-// room at random, weighted by available bytes per active stream, then the rest, whose reports may be out of date.
+// space at random, weighted by available bytes per active stream, then the rest, whose reports may be out of date.
 std::vector<const catalog::NodeInfo*> rank_nodes(std::span<const catalog::NodeInfo> nodes,
                                                  const PlacementRequest& request, std::mt19937_64& random);
 

@@ -119,7 +119,7 @@ Status ReplicaTable::allocate_bytes(ReplicaId replica_id, int64_t byte_count, do
     if (waited_s > kReaderWaitS && evictable_bytes_ + removed_bytes_ == 0) {
       return make_error(ErrorCode::buffer_full, "the buffer is full: its evictable replicas were pinned or opened");
     }
-    if (waited_s > timeout_s) return make_error(ErrorCode::timeout, "eviction made no room in {} s", timeout_s);
+    if (waited_s > timeout_s) return make_error(ErrorCode::timeout, "eviction freed no space in {} s", timeout_s);
     space_changed_.wait_for(lock, Seconds(0.1));
   }
   Entry& entry = entries_.at(replica_id);

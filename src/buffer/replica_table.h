@@ -48,7 +48,7 @@ class ReplicaTable {
   Status reserve_replica(ReplicaKey key, SpaceClass space_class, int64_t size);
   // Grows the reservation of an incomplete replica to at least `size`. Fails with `fenced` if it has been removed.
   Status extend_reservation(ReplicaId replica_id, int64_t size);
-  // Counts `byte_count` reserved bytes as written, once eviction has made room for them.
+  // Counts `byte_count` reserved bytes as written, once eviction has freed space for them.
   Status allocate_bytes(ReplicaId replica_id, int64_t byte_count, double timeout_s);
   void mark_complete(ReplicaId replica_id);
 

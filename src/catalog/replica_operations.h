@@ -11,7 +11,7 @@ namespace fta::catalog {
 // uploading           registered, not committed
 // ingest              needed: the file has not reached all its tape copies
 // repack              needed: a damaged tape copy is being rewritten
-// repack_queued       a healthy tape copy is being rewritten: keep it if the repack class has room, else it is `cached`
+// repack_queued       a healthy tape copy is being rewritten: keep it if the repack class has space, else `cached`
 // recall              needed: pinned
 // cached              evictable
 // spare               evictable, and another node has a replica: evict it first

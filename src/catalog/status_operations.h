@@ -60,7 +60,7 @@ struct QueueStatus {
 
 // All deleted tape space is reclaimed when oldest_delete_age_s is empty.
 struct ReclaimStatus {
-  int64_t pending_purges = 0;  // Deleted directories and lists of files that are not yet booked as dead bytes.
+  int64_t pending_purges = 0;  // Deleted directories and lists of files that are not yet recorded as dead bytes.
   int64_t repacking_tape_count = 0;
   std::optional<double> oldest_delete_age_s;
   double deadline_s = 0;

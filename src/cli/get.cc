@@ -174,8 +174,8 @@ Status get_files(const Session& session, const TransferOptions& options) {
   int64_t total_bytes = 0;
   for (const RemoteFile& file : tree.files) total_bytes += file.size;
   TransferBatch batch(session, tree.files.size(), total_bytes);
-  return batch.finish("Downloaded",
-                      TreeDownload(session, tree, options.job_count, get_local_path, batch).run_download());
+  return batch.print_summary("Downloaded",
+                             TreeDownload(session, tree, options.job_count, get_local_path, batch).run_download());
 }
 
 }  // namespace fta::cli

@@ -48,7 +48,7 @@ void Progress::add_failure(std::string_view subject, const Error& error) {
   if (!worst_error_ || worst_error_->is_retryable()) worst_error_ = error;
 }
 
-Status Progress::finish() {
+Status Progress::report_outcome() {
   erase_bar();
   if (!worst_error_) return {};
   return make_error(worst_error_->code, "{} of {} failed", failure_count_, format_count(total_file_count_, "file"));

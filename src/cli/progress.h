@@ -31,7 +31,7 @@ class Progress {
   void add_failure(std::string_view subject, const Error& error);
 
   // Removes the bar. If a file failed, returns an error that is retryable only if all failures were.
-  Status finish();
+  Status report_outcome();
 
   double get_elapsed_s() const;
 

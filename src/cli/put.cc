@@ -127,7 +127,7 @@ Status wait_for_archive(const Session& session, const std::vector<LocalFile>& fi
     }
     return waiting_paths.empty();
   }));
-  return progress.finish();
+  return progress.report_outcome();
 }
 
 }  // namespace
@@ -156,7 +156,7 @@ Status put_files(const Session& session, const TransferOptions& options) {
       return upload_file(session.client, file, options.may_replace, skips_identical, call_options, set_offset);
     });
   });
-  FTA_TRY(batch.finish("Uploaded", outcome));
+  FTA_TRY(batch.print_summary("Uploaded", outcome));
   FTA_TRY(run_in_parallel(tree.empty_directories.size(), kMetadataThreadCount, [&](size_t index) {
     return make_directories(session.client, tree.empty_directories[index]);
   }));

@@ -56,7 +56,7 @@ Result<Usage> measure_paths(const Session& session, const std::vector<std::strin
         progress.add_files();
         return {};
       }));
-  outcome = progress.finish();
+  outcome = progress.report_outcome();
   return Usage{file_count, size};
 }
 
@@ -114,7 +114,7 @@ Status remove_entries(const Session& session, const RemoveOptions& options) {
     }
     progress.add_files(std::ssize(part));
   }
-  Status outcome = progress.finish();
+  Status outcome = progress.report_outcome();
   if (!outcome && file_count + directory_count == 0) return make_error(outcome.error().code, "nothing was deleted");
   const std::string files = format_count(file_count, "file");
   const std::string directories = format_count(directory_count, "directory");

@@ -8,7 +8,7 @@ namespace fta::cli {
 namespace {
 
 constexpr double kDefaultTransferTimeoutS = 300;
-constexpr int kSilentAttemptCount = 3;
+constexpr int kUnreportedAttemptCount = 3;
 constexpr double kMinPollIntervalS = 0.05;
 constexpr double kMaxPollIntervalS = 10;
 
@@ -17,7 +17,7 @@ constexpr double kMaxPollIntervalS = 10;
 client::CallOptions Session::make_transfer_options(Progress& progress) const {
   const double transfer_timeout_s = timeout_s.value_or(kDefaultTransferTimeoutS);
   const auto report = [&progress, transfer_timeout_s](const Error& error, int attempt_index) {
-    if (attempt_index == kSilentAttemptCount && error.is_retryable()) {
+    if (attempt_index == kUnreportedAttemptCount && error.is_retryable()) {
       const bool is_full = error.code == ErrorCode::buffer_full;
       progress.print_notice(fmt::format("{}; retrying for up to {} (--timeout)",
                                         is_full ? "the archive's buffer is full" : error.message,

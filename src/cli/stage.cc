@@ -98,7 +98,7 @@ Status stage_files(const Session& session, const StageOptions& options) {
     progress.add_files(std::ssize(paths));
     return {};
   }));
-  FTA_TRY(progress.finish());
+  FTA_TRY(progress.report_outcome());
   if (!session.is_json) fmt::print("{} online and pinned until `fta release`\n", format_count(file_count, "file"));
   return {};
 }

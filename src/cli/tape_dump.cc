@@ -79,7 +79,7 @@ Status dump_tape(const DumpOptions& options, bool is_json) {
     extracted ? progress.add_files() : progress.add_failure(row.path, extracted.error());
     progress.add_bytes(row.size);
   }
-  FTA_TRY(progress.finish());
+  FTA_TRY(progress.report_outcome());
   return listed;
 }
 

@@ -47,8 +47,8 @@ Status TransferBatch::run_transfer(const std::string& path, int64_t size, const 
   return tl::unexpected(add_subject(path, error));
 }
 
-Status TransferBatch::finish(std::string_view verb, const Status& outcome) {
-  Status status = progress_.finish();
+Status TransferBatch::print_summary(std::string_view verb, const Status& outcome) {
+  Status status = progress_.report_outcome();
   if (!outcome && file_count_ == 1) return outcome;
   const double elapsed_s = progress_.get_elapsed_s();
   session_.print_outcome(

@@ -40,7 +40,7 @@ class TransferBatch {
   Status run_transfer(const std::string& path, int64_t size, const Transfer& transfer);
 
   // Prints the summary. `outcome` is the error that ended the batch early, if any.
-  Status finish(std::string_view verb, const Status& outcome);
+  Status print_summary(std::string_view verb, const Status& outcome);
 
  private:
   // More streams than this add seeks and reserved space, and no throughput.

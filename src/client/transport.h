@@ -8,7 +8,7 @@
 
 namespace fta::client {
 
-// The server answers a `quick` call or a `mutation` at once, so their first attempts give up on a silent node early.
+// The server answers a `quick` call or a `mutation` at once, so their first attempts have a short timeout.
 // The other two stream a file or carry a long list. All attempts of a mutation share one Idempotency-Key.
 enum class CallKind { quick, mutation, long_running, long_mutation };
 

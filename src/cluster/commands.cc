@@ -105,7 +105,7 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
       add_directory_option(add_command("clear-halt", "Let the nodes start again after a halt",
                                        [](Arguments& given) { return clear_halt(given.directory, given.halt); }));
   halt->add_flag("--accept-older-catalog", arguments->halt.accepts_older_catalog,
-                 "Give up the commits that the catalog lacks; sets aside and lists this machine's unrecorded data");
+                 "Discard the commits that the catalog lacks; sets aside and lists this machine's unrecorded data");
   halt->add_flag("--dry-run", arguments->halt.is_dry_run, "Only print what would change");
 
   for (const NodeCommand& command : std::initializer_list<NodeCommand>{

@@ -1,5 +1,5 @@
 // Runs a member's etcd. Every start is a new etcd member with an empty directory, so none can vote with old state: it
-// joins the running cluster as a learner, or, if there is none, a majority of the supervisors founds a new one.
+// joins the running cluster as a learner, or, if there is none, a majority of the supervisors bootstraps a new one.
 #pragma once
 
 #include "cluster/etcd_client.h"

@@ -62,7 +62,7 @@ json::object make_local_configuration(const Members& members, const NodeConfig& 
       {"listen", format_address(node.listen_address, node.port + kPatroniPort)},
       {"connect_address", format_address(node.host, node.port + kPatroniPort)},
       {"authentication", {{"username", "patroni"}, {"password", members.get_secrets().patroni_password}}}};
-  // Only the member's own etcd, so that a silent peer cannot stall Patroni.
+  // Only the member's own etcd, so that an unresponsive peer cannot stall Patroni.
   json::object etcd = {{"hosts", format_address(node.host, node.port + kEtcdClientPort)},
                        {"use_proxies", true},
                        {"username", "root"},
@@ -110,7 +110,7 @@ std::string make_dynamic_configuration(const Members& members) {
       {"loop_wait", 1},
       {"retry_timeout", (ttl_s - 1) / 2},
       {"primary_start_timeout", has_standby ? 0 : 300},
-      // A clean shutdown waits for a silent standby.
+      // A clean shutdown waits for an unresponsive standby.
       {"primary_stop_timeout", 5},
       {"maximum_lag_on_failover", int64_t{1} << 62},
       {"synchronous_mode", has_standby},

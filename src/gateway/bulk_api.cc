@@ -23,7 +23,7 @@ Status delete_files(const Call& call) {
 }
 
 Status report_localities(const Call& call) {
-  if (!call.principal.allows_anywhere(auth::Permission::poll)) {
+  if (!call.principal.has_permission_anywhere(auth::Permission::poll)) {
     return make_error(ErrorCode::permission_denied, "the token has no storage scope");
   }
   json::array entries;

@@ -27,7 +27,7 @@ Result<bool> Call::forbids_overwrite() const {
 }
 
 Result<catalog::Entry> Call::look_up_visible_entry() const {
-  if (!principal.allows_at_or_below(auth::Permission::stat, path)) {
+  if (!principal.has_permission_at_or_below(auth::Permission::stat, path)) {
     FTA_TRY(principal.require_permission(auth::Permission::stat, path));
   }
   catalog::Entry entry = FTA_TRY(gateway.get_catalog().call(catalog::LookUpEntry{.path = path}));
@@ -73,7 +73,7 @@ Status StreamedResponse::append(std::string_view text) {
   return {};
 }
 
-Status StreamedResponse::finish() {
+Status StreamedResponse::finish_body() {
   if (!exchange_.has_begun_response()) return exchange_.send_response(response_);
   return response_.body.empty() ? Status() : exchange_.write(response_.body);
 }

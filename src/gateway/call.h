@@ -43,7 +43,7 @@ class StreamedResponse {
       : exchange_(exchange), response_{status, {{"Content-Type", std::move(content_type)}}} {}
 
   Status append(std::string_view text);
-  Status finish();
+  Status finish_body();
 
  private:
   http::Exchange& exchange_;

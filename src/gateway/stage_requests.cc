@@ -29,7 +29,7 @@ struct StageBody {
 };
 
 Status require_stage_scope(const Call& call) {
-  if (call.principal.allows_anywhere(auth::Permission::stage)) return {};
+  if (call.principal.has_permission_anywhere(auth::Permission::stage)) return {};
   return make_error(ErrorCode::permission_denied, "the token has no storage.stage scope");
 }
 
@@ -197,7 +197,7 @@ Status poll_stage_request(const Call& call, const std::string& request_id) {
   } while (!operation.cursor.empty());
   const std::string completion = is_complete ? fmt::format(R"(,"completedAt":{})", completed_at_s) : "";
   FTA_TRY(response.append(fmt::format(R"(],"createdAt":{0},"startedAt":{0}{1}}})", created_at_s, completion)));
-  return response.finish();
+  return response.finish_body();
 }
 
 Status cancel_stage_files(const Call& call, const std::string& request_id) {

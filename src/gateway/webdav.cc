@@ -35,7 +35,7 @@ Status handle_delete(const Call& call) {
 }
 
 Status handle_mkcol(const Call& call) {
-  if (!call.principal.allows_at_or_below(auth::Permission::create, call.path)) {
+  if (!call.principal.has_permission_at_or_below(auth::Permission::create, call.path)) {
     return call.principal.require_permission(auth::Permission::create, call.path);
   }
   if (char byte = 0; FTA_TRY(call.exchange.read({&byte, 1})) > 0) {
@@ -82,7 +82,7 @@ Status handle_propfind(const Call& call) {
     FTA_TRY(append_children(call, response));
   }
   FTA_TRY(response.append(kMultistatusEnd));
-  return response.finish();
+  return response.finish_body();
 }
 
 }  // namespace fta::gateway

@@ -87,7 +87,7 @@ class ConnectionExchange final : public Exchange {
   int get_status() const { return status_; }
 
   // Completes or aborts the response after a handler returned `result`. Returns true if another request can follow.
-  bool finish(Status result) {
+  bool finish_response(Status result) {
     release_buffered_bytes();
     if (result && !has_begun_response()) result = make_error(ErrorCode::internal, "the handler sent no response");
     if (!result) log_error(result.error());
@@ -204,7 +204,7 @@ bool serve_request(Connection& connection, const Handler& handler, const ServerO
   Status result =
       head ? exchange.set_request(std::move(*head), allows_keep_alive) : reject_head(exchange, head.error());
   if (head && result) result = call_handler(handler, exchange);
-  const bool is_reusable = exchange.finish(std::move(result));
+  const bool is_reusable = exchange.finish_response(std::move(result));
   if (options.on_exchange)
     options.on_exchange(exchange.get_request(), exchange.get_status(), get_monotonic_s() - start_s);
   return is_reusable;

@@ -38,7 +38,7 @@ class FairShare {
   // time, so that it gets a turn even if its share is a fraction of a drive.
   void add_demands(const Claimant& claimant, std::vector<Demand> demands, double now_s, std::vector<Demand>& output);
 
-  // Forgets the claimants that have had no demand since the previous call.
+  // Removes the claimants that have had no demand since the previous call.
   void finish_tick();
 
  private:

@@ -40,7 +40,7 @@ class DriveAssigner {
   Assignment assign_drives(const std::vector<Demand>& demands) && {
     for (const Demand& demand : rank_new_demands(demands)) {
       if (demand.tape != nullptr && served_tapes_.contains(demand.tape)) continue;
-      // A class with no running read may start one, since list_read_demands has seen room for one file.
+      // A class with no running read may start one, since list_read_demands has seen space for one file.
       if (demand.kind == MountKind::read && has_read_[demand.is_repack] && available_bytes_[demand.is_repack] <= 0)
         continue;
       if (demand.kind == MountKind::write) {
@@ -54,7 +54,7 @@ class DriveAssigner {
   }
 
  private:
-  // Work on a loaded tape saves a whole cycle, so it goes first if it is short, and is favoured otherwise.
+  // Work on a loaded tape saves a whole cycle, so it goes first if it is short, and is preferred otherwise.
   std::vector<Demand> rank_new_demands(const std::vector<Demand>& demands) {
     std::map<PoolId, int> loaded_write_tape_counts;
     for (const DriveInfo& drive : state_.drives) {

@@ -13,7 +13,7 @@ struct Assignment {
 };
 
 // Gives the idle drives to the demands in priority order. No drive or tape is used twice, and no read starts unless
-// the buffer has room for it besides the reads that run.
+// the buffer has space for it besides the reads that run.
 Assignment assign_drives(const ClusterState& state, const std::vector<Demand>& demands);
 
 // Returns the mounts to stop so that unserved demands get a drive, or the tape that they need.

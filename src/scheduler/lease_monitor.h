@@ -7,7 +7,7 @@
 
 namespace fta::scheduler {
 
-// A node's lease has lapsed when its heartbeat count has not changed for the timeout, while the observer's own calls
+// A node's lease has expired when its heartbeat count has not changed for the timeout, while the observer's own calls
 // succeeded promptly. A catalog outage or a pause of the observer leaves a gap between two observations, and every
 // node then gets a full timeout again. Not thread-safe.
 class LeaseMonitor {
@@ -22,7 +22,7 @@ class LeaseMonitor {
 
   bool is_lease_expired(const catalog::NodeInfo& node) const;
 
-  // True if there is no leader, its process has been replaced, or its lease has lapsed.
+  // True if there is no leader, its process has been replaced, or its lease has expired.
   bool is_leader_lost(const catalog::NodeList& list) const;
 
  private:

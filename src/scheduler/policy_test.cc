@@ -75,7 +75,7 @@ TEST_F(PolicyTest, CountsRecordedBytesAsIngestOnlyUnderAWriteMount) {
   EXPECT_GT(state.pools.at(PoolId{1}).ingest_bytes_per_s, 0);
 }
 
-TEST_F(PolicyTest, PrefersLoadedThenPartlyWrittenTapesWithRoom) {
+TEST_F(PolicyTest, PrefersLoadedThenPartlyWrittenTapesWithSpace) {
   add_drives(3);
   const TapeId scratch_id = add_scratch_tapes(10).tape_id;
   add_written_tape(0.999);

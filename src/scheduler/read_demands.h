@@ -11,7 +11,7 @@ std::vector<std::string> select_blocked_users(const ClusterState& state);
 
 bool is_interactive(const QueueSummary& queue);
 
-// Returns a demand, with no priority yet, for each tape and user whose tape is mountable and whose files can land.
+// Returns a demand, with no priority yet, for each tape and user whose tape is mountable and whose files fit.
 std::vector<Demand> list_read_demands(const ClusterState& state, const std::vector<std::string>& blocked_users);
 
 // Appends those demands with their priorities.

@@ -71,7 +71,7 @@ void add_write_demands(const ClusterState& state, const ReclaimPlan& plan, FairS
     fair_share.add_demands(
         {fmt::format("ingest/{}", pool_id), tuning.ingest_share * fill_factor * drive_count, 4 * ingest_wait_s},
         size_write_mounts(state, pool_id, false, ingest_wait_s), state.now_s, demands);
-    // Rewrites outrank the reads that feed them, so that repack does not accumulate in the buffer.
+    // Rewrites precede the reads that feed them, so that repack does not accumulate in the buffer.
     const double max_priority = std::max(0.5, 1.2 * plan.max_priority);
     std::vector<Demand> repack_demands =
         size_write_mounts(state, pool_id, true, repack_wait_s / std::max(2.0, max_priority));
@@ -92,7 +92,7 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   for (const TapeState* tape : pool.tapes) {
     if (!tape->is_appendable() || (tape->drive != nullptr && !tape->is_loaded_and_idle())) continue;
     if (!state.is_mountable(*tape)) continue;
-    // A mount on a tape with no room marks it full. A scratch tape cannot be marked, so it would be mounted for ever.
+    // A mount on a tape with no space marks it full. A scratch tape cannot be marked, so it would be mounted for ever.
     if (tape->is_scratch && !has_space(*tape, queue.byte_count / std::max<int64_t>(1, queue.job_count)) &&
         tape->capacity_bytes < space.max_capacity_bytes) {
       continue;

@@ -14,7 +14,7 @@ class QueueSummaries {
   void add_job(const catalog::QueueSummary& job);
   void remove_job(const catalog::QueueSummary& job);
 
-  // Returns the summaries that changed since the last call, and forgets the empty ones.
+  // Returns the summaries that changed since the last call, and removes the empty ones.
   std::vector<catalog::QueueSummary> take_changes();
 
  private:

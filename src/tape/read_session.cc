@@ -133,8 +133,8 @@ class ReadSession {
     return report_read_failure(mount_, segment, status.error());
   }
 
-  // Releases the later reservations, which may be what is in the way, and retries the file in place. After
-  // space_timeout_s, the mount gives up on files of that class and size.
+  // Releases the later reservations, which may be holding the space, and retries the file in place. After
+  // space_timeout_s, the mount skips files of that class and size.
   void handle_refusal(const Error& error) {
     const RecallJob job = reserved_.front().get_job();
     for (; !reserved_.empty(); reserved_.pop_back()) queued_.push_front(reserved_.back().get_job());

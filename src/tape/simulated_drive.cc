@@ -219,7 +219,7 @@ bool SimulatedDrive::is_fault_injected([[maybe_unused]] const char* point) const
   return FTA_INJECT_ERROR(point) || FTA_INJECT_ERROR((point + ("." + name_)).c_str());
 }
 
-// Only the lateness of the previous return is deducted. The time between two commands is never made up.
+// Only the delay of the previous return is deducted. The time between two commands is never made up.
 Status SimulatedDrive::complete_command(double start_s, double duration_s) {
   const double deadline_s = start_s - overshoot_s_ + duration_s;
   const double remaining_s = deadline_s - clock_.get_time_s();

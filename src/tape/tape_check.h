@@ -19,7 +19,7 @@ struct TapeFinding {
     catalog_conflict,  // Halt the cluster.
     other_tape,        // The cartridge must not be overwritten, and it does not hold this tape's files.
     loss,              // The data after intact_length is gone.
-    unreadable,        // As loss, unless the drive is what garbles the data.
+    unreadable,        // As loss, unless the drive is what corrupts the data.
   };
   Kind kind = Kind::sound;
   std::string detail;

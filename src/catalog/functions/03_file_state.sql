@@ -14,13 +14,13 @@ SELECT segments.*, tape.name tape_name, tape.library_id, tape.is_repacking,
        NOT is_damaged AND coalesce(position + length <= tape.intact_length, true) is_healthy
 FROM segments, LATERAL (SELECT * FROM tapes WHERE tape_id = segments.tape_id OFFSET 0) tape;
 
--- A query pays only for the columns that it evaluates, and a fraction of what a function call for each row costs.
+-- A query evaluates only the columns that it uses, at a fraction of the cost of a function call for each row.
 CREATE VIEW file_conditions AS
 SELECT *,
        (SELECT pool_ids FROM storage_classes WHERE class_id = files.class_id) pool_ids,
        (SELECT count(*) FROM tape_copies WHERE file_id = files.file_id AND is_healthy) healthy_copy_count,
        ARRAY(SELECT copy_number::int FROM tape_copies WHERE file_id = files.file_id AND is_healthy AND NOT is_repacking)
-         settled_copy_numbers,
+         current_copy_numbers,
        -- Null if it has no replica at all.
        (SELECT bool_or(is_available) FROM located_replicas WHERE file_id = files.file_id) is_on_disk,
        (SELECT coalesce(jsonb_agg(jsonb_build_object('replica_id', replica_id, 'node_id', node_id)), '[]')
@@ -38,7 +38,7 @@ SELECT *, CASE WHEN size = 0 THEN 'none'
                WHEN is_archived AND has_all_copies THEN CASE WHEN is_on_disk THEN 'disk_and_tape' ELSE 'tape' END
                WHEN is_on_disk THEN 'disk'
                WHEN is_on_disk IS NULL AND healthy_copy_count = 0 THEN 'lost' ELSE 'unavailable' END locality
-FROM (SELECT *, healthy_copy_count = cardinality(pool_ids) has_all_copies FROM file_conditions) facts;
+FROM (SELECT *, healthy_copy_count = cardinality(pool_ids) has_all_copies FROM file_conditions) conditions;
 
 CREATE FUNCTION get_locality(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -141,7 +141,7 @@ BEGIN
          array_agg(file_id) FILTER (WHERE is_on_disk IS NOT NULL) to_notify
   INTO ids
   FROM (SELECT file_id, is_on_disk, is_waiting, has_recall_job, may_pin OR is_pinned can_pin,
-               cardinality(settled_copy_numbers) < cardinality(pool_ids) lacks_copy
+               cardinality(current_copy_numbers) < cardinality(pool_ids) lacks_copy
         FROM file_states WHERE file_id = ANY (file_ids) AND size > 0 OFFSET 0) state,
        LATERAL (SELECT is_on_disk IS NOT TRUE AND (is_waiting IS NOT NULL OR lacks_copy) needs_recall,
                        (SELECT count(*) > 0 FROM segments WHERE file_id = state.file_id) has_segment) derived;
@@ -175,11 +175,11 @@ BEGIN
   INSERT INTO archive_jobs (file_id, copy_number, pool_id, size, dataset_id, created_at_s, is_repack)
   SELECT file_id, copy_number, pool_id, size, dataset_id, get_time(), is_archived
   FROM file_states, unnest(pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
-  WHERE file_id = ANY (file_ids) AND copy_number <> ALL (settled_copy_numbers)
+  WHERE file_id = ANY (file_ids) AND copy_number <> ALL (current_copy_numbers)
   ON CONFLICT DO NOTHING;
 END $$;
 
--- Books removed segments, given as parallel arrays, as dead bytes.
+-- Records removed segments, given as parallel arrays, as dead bytes.
 CREATE FUNCTION record_dead_segments(tape_ids int[], sizes bigint[], deleted_at_s float8) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE total record;

@@ -19,7 +19,7 @@ BEGIN
     WHEN (SELECT is_on_disk IS NOT TRUE FROM file_states WHERE file_id = job.file_id) THEN describe_wait('no_replica', 'no live buffer node has the file; see `fta node ls`')
     WHEN job.retry_at_s IS NOT NULL THEN describe_wait(
       'deferred', 'reading it from the buffer failed %s times; it is queued again shortly', job.attempt_count::text)
-    WHEN library_ids = '{}' THEN describe_wait('no_tape', 'pool %s has no writable tape with room for it; see `fta tape add`', pool)
+    WHEN library_ids = '{}' THEN describe_wait('no_tape', 'pool %s has no writable tape that it fits on; see `fta tape add`', pool)
     WHEN (SELECT true FROM drive_states WHERE library_id = ANY (library_ids) AND state = 'up' LIMIT 1) IS NULL
     THEN describe_wait('no_drive', 'no drive that can write pool %s is up; see `fta drive ls`', pool)
     ELSE describe_wait(
@@ -46,7 +46,7 @@ BEGIN
     WHEN (SELECT true FROM node_reports
           WHERE is_alive AND is_ready AND NOT is_draining AND (report->'buffer'->space_key)::bigint >= job.size LIMIT 1) IS NULL
          AND mount.kind IS DISTINCT FROM 'read'
-    THEN describe_wait('no_buffer_space', 'no buffer node has room for it until pins are released or files are archived')
+    THEN describe_wait('no_buffer_space', 'no buffer node has space for it until pins are released or files are archived')
     WHEN mount.kind = 'read' THEN describe_wait(
       'reading', 'drive %s is reading tape %s, on which %s queued files precede it', drive, tape.name,
       (SELECT count(*)::text FROM recall_jobs WHERE tape_id = job.tape_id AND position < job.position))

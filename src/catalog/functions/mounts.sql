@@ -131,7 +131,7 @@ END $$;
 CREATE FUNCTION report_tape_loss(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE new_length bigint := request->>'intact_length';
 BEGIN
-  -- An old disk can hold deleted files that are booked nowhere, so the tape is due for a relabel even if it is scratch.
+  -- An old disk can hold deleted files that no total counts, so the tape is due for a relabel even if it is scratch.
   UPDATE tapes SET intact_length = new_length, is_repacking = true, tail_since_s = coalesce(tail_since_s, get_time()),
                    oldest_delete_at_s = coalesce(oldest_delete_at_s, get_time())
   WHERE tape_id = (request->>'tape_id')::int AND generation = (request->>'generation')::bigint

@@ -51,7 +51,7 @@ BEGIN
   IF NOT FOUND THEN RETURN '{}'; END IF;
   UPDATE recall_jobs SET attempt_count = attempt_count + 1, failed_mount_id = mount.mount_id
   WHERE file_id = file.file_id AND failed_mount_id IS DISTINCT FROM mount.mount_id RETURNING attempt_count INTO failure_count;
-  -- One error can be the drive's fault, so the copy is blamed only for the second.
+  -- One error can be the drive's fault, so the copy is marked damaged only after the second.
   IF (request->'is_data_wrong')::boolean OR failure_count % 2 = 0
      OR (mount.kind = 'verify' AND (SELECT failed_drive_id IS NOT NULL FROM tapes WHERE tape_id = mount.tape_id)) THEN
     IF NOT segment.is_damaged THEN
