@@ -35,7 +35,11 @@ Result<ArchiveFeed::State> ArchiveFeed::wait_for_file(double timeout_s) {
 void ArchiveFeed::consume_bytes(int64_t byte_count) {
   const std::scoped_lock lock(mutex_);
   consumed_offset_ += byte_count;
-  fetch_possible_.notify_all();
+  // Waking a thread delays the drive's next command, so the fetch threads refill a quarter of the buffer at a time.
+  if (consumed_offset_ - notified_offset_ >= mount_.limits.buffer_bytes / 4) {
+    notified_offset_ = consumed_offset_;
+    fetch_possible_.notify_all();
+  }
   if (needs_claim()) claim_needed_.notify_one();
 }
 

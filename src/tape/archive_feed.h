@@ -51,6 +51,7 @@ class ArchiveFeed {
   std::deque<std::shared_ptr<ClaimedFile>> unfetched_files_;
   int64_t claimed_offset_ = 0;
   int64_t consumed_offset_ = 0;
+  int64_t notified_offset_ = 0;  // consumed_offset_ when it last woke the fetch threads.
   int64_t free_bytes_;
   DatasetId dataset_id_;
   bool is_queue_empty_ = false;
