@@ -35,6 +35,11 @@ class BeastParser final : public MessageParser, beast::http::basic_parser<kIsReq
   }
 
   size_t parse(std::string_view input, beast::error_code& error) override {
+    // Beast 1.81 fails an assertion on the first four bytes of an empty chunked body, "0\r\n\r\n".
+    if (is_chunked && !has_chunk_ && input.size() < 5) {
+      error = beast::http::error::need_more;
+      return 0;
+    }
     const size_t consumed_bytes = this->put(boost::asio::const_buffer(input.data(), input.size()), error);
     is_complete = this->is_done();
     return consumed_bytes;
@@ -72,8 +77,10 @@ class BeastParser final : public MessageParser, beast::http::basic_parser<kIsReq
   }
   void on_body_init_impl(const boost::optional<uint64_t>&, Code&) override {}
   size_t on_body_impl(Text, Code&) override { return 0; }
-  void on_chunk_header_impl(uint64_t, Text, Code&) override {}
+  void on_chunk_header_impl(uint64_t, Text, Code&) override { has_chunk_ = true; }
   void on_finish_impl(Code&) override {}
+
+  bool has_chunk_ = false;
 };
 
 bool is_framing_field(std::string_view name) {

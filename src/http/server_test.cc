@@ -87,6 +87,16 @@ TEST_F(ServerTest, ReportsTruncatedBodies) {
   }
 }
 
+TEST_F(ServerTest, ParsesAnEmptyChunkedBodyThatArrivesByteByByte) {
+  const auto socket = connect_socket();
+  ASSERT_TRUE(write_text(*socket, "PUT /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n"));
+  for (const char byte : std::string_view("0\r\n\r\n")) {
+    sleep_for(0.05);
+    ASSERT_TRUE(write_text(*socket, {&byte, 1}));
+  }
+  EXPECT_THAT(read_text(*socket), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(ServerTest, ParsesPipelinedRequestsSplitAtEveryOffset) {
   const std::string requests =
       "PUT /refuse HTTP/1.1\r\nContent-Length: 3\r\n\r\nGET"
