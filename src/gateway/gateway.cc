@@ -46,6 +46,19 @@ Result<std::shared_ptr<const auth::Principal>> authenticate_request(const Gatewa
   return std::make_shared<const auth::Principal>(auth::Principal{"signed-url", {{auth::Permission::read, path}}});
 }
 
+// Ignoring a condition could destroy a file that the client has not seen, or mix two versions in a resumed download.
+Status check_conditions_are_supported(const http::Request& request, bool is_mutation) {
+  const auto refuse = [&](const char* name) -> Status {
+    if (!request.headers.find(name)) return {};
+    return make_error(ErrorCode::invalid_argument, "{} is not supported on {}", name, request.method);
+  };
+  FTA_TRY(refuse("If-Unmodified-Since"));  // A file can be replaced within one second.
+  if (!is_mutation) return {};
+  FTA_TRY(refuse("If-Match"));  // The catalog cannot test these atomically.
+  FTA_TRY(refuse("If"));
+  return request.method == "PUT" ? Status() : refuse("If-None-Match");
+}
+
 Status handle_request(Gateway& gateway, http::Exchange& exchange) {
   const http::Request& request = exchange.get_request();
   const auto principal = FTA_TRY(authenticate_request(gateway, request));
@@ -61,13 +74,8 @@ Status handle_request(Gateway& gateway, http::Exchange& exchange) {
     response.headers.set("Allow", kAllowedMethods);
     return exchange.send_response(response);
   }
-  if (is_mutation) {
-    FTA_TRY(check_not_reserved(call.path));
-    // The catalog cannot test it atomically, and ignoring it could destroy a file that the client has not seen.
-    if (request.headers.find("If-Match")) {
-      return make_error(ErrorCode::invalid_argument, "If-Match is supported on GET and HEAD only");
-    }
-  }
+  if (is_mutation) FTA_TRY(check_not_reserved(call.path));
+  FTA_TRY(check_conditions_are_supported(request, is_mutation));
   return handler->handle(call);
 }
 

@@ -118,12 +118,22 @@ def test_reads_during_replacements_return_one_whole_version(shared_cluster, dire
     ({"Digest": "md5=1B2M2Y8AsgTpgAmY7PhCfg=="}, "adler32"),
     ({"Content-Range": "bytes 0-2/9"}, "Content-Range"),
     ({"If-Match": '"1"'}, "If-Match"),
+    ({"If": '(["1"])'}, "If is"),
+    ({"If-Unmodified-Since": "Thu, 01 Jan 1970 00:00:00 GMT"}, "If-Unmodified-Since"),
     ({"Idempotency-Key": "k" * 256}, "Idempotency-Key"),
 ])
 def test_put_with_a_bad_header_keeps_the_old_file(shared_cluster, directory, headers, cause):
     shared_cluster.write_file(f"{directory}/file", b"old")
     for content in (b"new", b""):
         check_problem(shared_cluster.put(f"{directory}/file", content, headers=headers), 400, cause)
+    assert shared_cluster.read_file(f"{directory}/file") == b"old"
+
+
+@pytest.mark.parametrize("name, value", [
+    ("If-Unmodified-Since", "Thu, 01 Jan 1970 00:00:00 GMT"), ("If-None-Match", "*")])
+def test_delete_with_a_false_condition_keeps_the_file(shared_cluster, directory, name, value):
+    shared_cluster.write_file(f"{directory}/file", b"old")
+    check_problem(shared_cluster.request("DELETE", f"{directory}/file", headers={name: value}), 400, name)
     assert shared_cluster.read_file(f"{directory}/file") == b"old"
 
 
