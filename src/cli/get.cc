@@ -56,6 +56,7 @@ Status download_file(client::Client& client, const RemoteFile& remote, const fs:
     return tl::unexpected(digest.error());
   }
   if (written_bytes > digest->size) FTA_TRY(mark_as_local(file.truncate(digest->size)));
+  FTA_TRY(mark_as_local(file.check_deferred_writes()));
   return mark_as_local(rename_file(partial_path, local_path));
 }
 

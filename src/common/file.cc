@@ -85,6 +85,12 @@ Status File::sync() const {
   return {};
 }
 
+Status File::check_deferred_writes() const {
+  const int duplicate = ::fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
+  if (duplicate < 0 || ::close(duplicate) != 0) return make_system_error("write", path_);
+  return {};
+}
+
 Result<bool> File::try_lock() const {
   if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return true;
   if (errno == EWOULDBLOCK) return false;

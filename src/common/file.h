@@ -32,6 +32,8 @@ class File {
 
   // After a failure the unsynced data is lost, even if a later sync succeeds.
   Status sync() const;
+  // Returns the error that close(2) would. NFS reports a failed write, such as one over quota, no earlier.
+  Status check_deferred_writes() const;
 
   // Takes the exclusive flock(2), which lasts until the file closes. Returns false if another holder has it.
   Result<bool> try_lock() const;
