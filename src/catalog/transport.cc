@@ -37,6 +37,8 @@ Transport::Transport(const ClusterConfig& config, CatalogOptions options)
                             {"user", "fta"},
                             {"password", config.catalog_password},
                             {"application_name", "fta:" + options_.node_name},
+                            // A cancelled commit differs from a replicated one only by its warning (R1).
+                            {"options", "-c client_min_messages=warning"},
                             {"target_session_attrs", "primary"}});
   }
   FTA_CHECK(!members_.empty());

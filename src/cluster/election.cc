@@ -9,12 +9,17 @@ namespace fta::cluster {
 
 constexpr double kApprovalTimeoutS = 3;  // The peers need a Patroni cycle to detach from the previous primary.
 constexpr double kForceDurationS = 60;
+// Names the member that was last found to have every acknowledged commit. Each promotion writes it first.
+constexpr const char* kCompleteMemberKey = "complete_member";
 
 MemberReport Election::make_report() const {
   MemberReport report{.is_empty = postgresql_.is_empty()};
   report.is_caught_up = is_caught_up_ && !report.is_empty;
-  if (const auto wal = query_wal_state(members_, node_)) report.wal = *wal;
-  report.is_incomplete = !report.wal && is_incomplete_;
+  // A member whose PostgreSQL hangs must still answer in time, to count towards the majority.
+  if (const auto wal = query_wal_state(members_, node_, 0.75 * kCallTimeoutS)) report.wal = *wal;
+  const Stall stall = report.wal ? Stall::none : stall_.load();
+  if (stall == Stall::incomplete_copy) report.wal_end = WalPosition();
+  if (stall == Stall::complete_copy) report.wal_end = postgresql_.find_wal_end();
   const std::lock_guard lock(mutex_);
   report.reserved_timeline = reservation_.timeline;
   report.reserved_for = reservation_.candidate;
@@ -36,6 +41,7 @@ Candidacy Election::gather_candidacy() const {
                       .member_count = members_.get_nodes().size(),
                       .reports = members_.call_all<MemberReport>("/report"),
                       .is_forced = get_monotonic_s() < forced_until_s_};
+  candidacy.is_complete_in_etcd = etcd_.get(kCompleteMemberKey).value_or(EtcdEntry()).value == node_.name;
   candidacy.reports.try_emplace(node_.name);
   return candidacy;
 }
@@ -60,6 +66,15 @@ Result<bool> Election::was_synchronous_standby() {
   return previous.revision != 0 && FTA_TRY(parse_json<SyncState>(previous.value)).sync_standby == node_.name;
 }
 
+Status Election::record_as_complete() {
+  const EtcdEntry leader = FTA_TRY(etcd_.get("leader"));
+  if (leader.value == node_.name &&
+      FTA_TRY(etcd_.compare_and_set({{"leader", leader.revision}}, kCompleteMemberKey, node_.name))) {
+    return {};
+  }
+  return make_error(ErrorCode::fenced, "lost the leader key");
+}
+
 // The other standby can have unacknowledged WAL that the synchronous one lacks. It would then need a rewind, and until
 // that ends nothing could commit.
 void Election::collect_newer_wal(const Candidacy& candidacy) const {
@@ -74,12 +89,13 @@ void Election::collect_newer_wal(const Candidacy& candidacy) const {
 }
 
 Status Election::try_to_approve_promotion() {
-  const bool is_synchronous_standby = was_synchronous_standby().value_or(false);
-  Candidacy candidacy = gather_candidacy();
-  candidacy.is_synchronous_standby = is_synchronous_standby;
+  // Only this attempt can read the previous `sync` key, and it may fail.
+  const bool is_synchronous_standby = is_caught_up_ && was_synchronous_standby().value_or(false);
+  if (is_synchronous_standby) FTA_TRY(record_as_complete());
+  const Candidacy candidacy = gather_candidacy();
   FTA_TRY(check_promotion(candidacy));
-  if (is_synchronous_standby) collect_newer_wal(candidacy);
-  if (FTA_TRY(etcd_.get("leader")).value != node_.name) return make_error(ErrorCode::fenced, "lost the leader key");
+  if (candidacy.is_complete_in_etcd) collect_newer_wal(candidacy);
+  FTA_TRY(record_as_complete());
 
   const WalState wal = *candidacy.reports.at(node_.name).wal;
   const json::value reservation = to_json(TimelineReservation{wal.timeline + 1, node_.name});

@@ -14,6 +14,13 @@ struct TimelineReservation {
   FTA_FIELDS(TimelineReservation, timeline, candidate)
 };
 
+// How the member has stalled since it last saw a primary or had a server that answers.
+enum class Stall {
+  none,
+  complete_copy,
+  incomplete_copy,  // A clone or rewind whose WAL ends before it is consistent. It has confirmed no commit.
+};
+
 // Thread-safe. It keeps its state in memory on purpose: what is on disk could be old.
 class Election {
  public:
@@ -32,11 +39,12 @@ class Election {
 
   bool is_caught_up() const { return is_caught_up_; }
   void set_caught_up(bool is_caught_up) { is_caught_up_ = is_caught_up; }
-  void set_incomplete(bool is_incomplete) { is_incomplete_ = is_incomplete; }
+  void set_stall(Stall stall) { stall_ = stall; }
 
  private:
   Candidacy gather_candidacy() const;
   Result<bool> was_synchronous_standby();
+  Status record_as_complete();
   void collect_newer_wal(const Candidacy& candidacy) const;
   Status try_to_approve_promotion();
 
@@ -45,7 +53,7 @@ class Election {
   const Postgresql& postgresql_;
   EtcdClient& etcd_;
   std::atomic<bool> is_caught_up_ = false;
-  std::atomic<bool> is_incomplete_ = false;
+  std::atomic<Stall> stall_ = Stall::none;
   std::atomic<double> forced_until_s_ = 0;
   mutable std::mutex mutex_;
   TimelineReservation reservation_;

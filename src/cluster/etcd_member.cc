@@ -111,26 +111,20 @@ Status EtcdMember::start_process(const std::string& token, const std::vector<std
   }
   FTA_TRY(directory_.remove("etcd"));
   std::vector<std::string> arguments = {
-      FTA_TRY(find_program(members_.get_settings().etcd_program)),
-      "--name=" + node_.name,
+      FTA_TRY(find_program(members_.get_settings().etcd_program)), "--name=" + node_.name,
       "--data-dir=" + directory_.get_path("etcd"),
       "--listen-client-urls=" + members_.get_listen_url(node_, kEtcdClientPort),
       "--advertise-client-urls=" + members_.get_url(node_, kEtcdClientPort),
       "--listen-peer-urls=" + members_.get_listen_url(node_, kEtcdPeerPort),
       "--initial-advertise-peer-urls=" + members_.get_url(node_, kEtcdPeerPort),
-      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-      "--initial-cluster-token=" + token,
+      fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--initial-cluster-token=" + token,
       is_new_cluster ? "--initial-cluster-state=new" : "--initial-cluster-state=existing",
       "--unsafe-no-fsync",              // No start reads the files of an earlier one.
       "--strict-reconfig-check=false",  // It refuses to replace a member for 5 s after any reconnection.
       "--bcrypt-cost=4",                // The password has 128 random bits.
-      "--pre-vote",
-      "--heartbeat-interval=50",
-      "--election-timeout=500",
-      "--auto-compaction-retention=1h",
-      "--snapshot-count=10000",
-      "--logger=zap",
-      "--log-level=error"};
+      "--pre-vote", "--heartbeat-interval=50", "--election-timeout=500",
+      // Patroni writes several revisions a second, and memory grows until both of these limits are reached.
+      "--auto-compaction-retention=1m", "--snapshot-count=1000", "--logger=zap", "--log-level=error"};
   if (members_.has_tls()) {
     for (const std::string prefix : {"--", "--peer-"}) {
       arguments.push_back(prefix + "cert-file=" + members_.get_settings().tls_certificate_file);
@@ -165,8 +159,9 @@ Status EtcdMember::try_to_become_ready() {
 
 Status EtcdMember::wait_until_ready(const std::stop_token& stop) {
   const double deadline_s = get_monotonic_s() + kReadyTimeoutS;
+  quorum_lost_at_s_ = get_monotonic_s();
   while (true) {
-    if (!is_child_running(pid_)) return make_error(ErrorCode::internal, "etcd has exited");
+    FTA_TRY(check_process_and_quorum(false));
     Status status = try_to_become_ready();
     if (status) return check_health(true);
     if (get_monotonic_s() > deadline_s || !sleep_for(kPollIntervalS, stop)) return status;

@@ -2,9 +2,6 @@
 
 namespace fta::cluster {
 
-// A silent member delays each step of a failover by this much.
-constexpr double kCallTimeoutS = 0.7;
-
 Members::Members(const ClusterConfig& config, Secrets secrets)
     : settings_(config.settings),
       secrets_(std::move(secrets)),

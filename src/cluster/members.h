@@ -9,6 +9,9 @@
 
 namespace fta::cluster {
 
+// Of a call to a supervisor. A silent member delays each step of a failover by this much.
+constexpr double kCallTimeoutS = 0.7;
+
 struct EtcdState {
   std::string nonce;                                   // Identifies one attempt to enter an etcd cluster.
   std::string token;                                   // Identifies its etcd cluster; empty while it has none.
@@ -24,8 +27,9 @@ struct MemberState {
   bool is_protected = false;  // It is the primary, and has named the synchronous standby that it needs.
   bool is_current = false;    // It is the primary, or has caught up and is on the primary's timeline.
   int failure_count = 0;      // Starts in which a program failed, since it was last current.
+  int stall_count = 0;        // Since it was last in its expected state.
   std::string message;        // The last failure, or the reason why it does not lead.
-  FTA_FIELDS(MemberState, etcd, is_primary, is_protected, is_current, failure_count, message)
+  FTA_FIELDS(MemberState, etcd, is_primary, is_protected, is_current, failure_count, stall_count, message)
 };
 
 // Thread-safe.

@@ -5,6 +5,7 @@ journal/catalog-failover.md. Each other replacement states its reason. The super
 """
 
 import os
+import time
 from typing import Any
 
 from patroni.__main__ import main
@@ -18,6 +19,7 @@ original_is_healthiest_node = Ha.is_healthiest_node
 original_fetch_node_status = Ha.fetch_node_status
 original_handle_dcs_error = Ha._handle_dcs_error
 original_parse_request = RestApiHandler.parse_request
+clock_offset_s = time.time() - time.monotonic()
 
 
 def renew_leader_key(etcd: Any) -> bool:
@@ -55,6 +57,11 @@ def is_postmaster_process(process: Any) -> bool:
         return False
 
 
+def get_steady_time() -> float:
+    """Ignores clock steps. After a step back, Patroni would pause its loop and its lease renewals for that long."""
+    return clock_offset_s + time.monotonic()
+
+
 def parse_request(handler: Any) -> bool:
     """Requires the password for every request. The original answers reads without it."""
     return bool(original_parse_request(handler) and handler.server.check_access(handler))
@@ -67,6 +74,7 @@ Ha.fetch_node_status = fetch_node_status
 Ha._handle_dcs_error = handle_dcs_error
 PostmasterProcess._is_postmaster_process = is_postmaster_process
 RestApiHandler.parse_request = parse_request
+time.time = get_steady_time
 
 if __name__ == "__main__":
     main()

@@ -15,7 +15,6 @@
 namespace fta::cluster {
 namespace {
 
-constexpr double kQueryTimeoutS = 2;
 constexpr double kOpenTimeoutS = 5;
 constexpr double kShutdownTimeoutS = 5;
 constexpr int kToolConnectionCount = 64;
@@ -38,24 +37,25 @@ constexpr const char* kWalQuery = R"sql(
 
 std::string format_megabytes(int64_t byte_count) { return fmt::format("{}MB", byte_count >> 20); }
 
-catalog::AbandonCheck make_timeout_check() {
-  return [deadline_s = get_monotonic_s() + kQueryTimeoutS] { return get_monotonic_s() > deadline_s; };
+catalog::AbandonCheck make_timeout_check(double timeout_s = kQueryTimeoutS) {
+  return [deadline_s = get_monotonic_s() + timeout_s] { return get_monotonic_s() > deadline_s; };
 }
 
 }  // namespace
 
-Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node) {
+Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node,
+                                                                  double timeout_s) {
   auto parameters = catalog::make_connection_parameters(members.get_settings(), node);
   parameters.insert({{"user", "postgres"},
                      {"dbname", "postgres"},
                      {"password", members.get_secrets().superuser_password},
                      {"replication", "database"}});
-  return catalog::Connection::open(parameters, make_timeout_check());
+  return catalog::Connection::open(parameters, make_timeout_check(timeout_s));
 }
 
-Result<WalState> query_wal_state(const Members& members, const NodeConfig& node) {
-  const auto connection = FTA_TRY(connect_as_superuser(members, node));
-  const catalog::AbandonCheck is_overdue = make_timeout_check();
+Result<WalState> query_wal_state(const Members& members, const NodeConfig& node, double timeout_s) {
+  const catalog::AbandonCheck is_overdue = make_timeout_check(timeout_s);
+  const auto connection = FTA_TRY(connect_as_superuser(members, node, timeout_s));
   WalQueryRow row = FTA_TRY(connection->execute_sql(kWalQuery, {}, is_overdue).and_then(parse_json<WalQueryRow>));
   row.timeline = std::stoll(FTA_TRY(connection->execute_sql("IDENTIFY_SYSTEM", {}, is_overdue, 1)));
   for (const NodeConfig& member : members.get_nodes()) {
@@ -201,26 +201,27 @@ Status Postgresql::write_standby_configuration() const {
   parameters["max_connections"] =
       std::to_string(std::max(std::atoi(parameters["max_connections"].c_str()),
                               std::atoi(FTA_TRY(read_control_value("max_connections setting")).c_str())));
-  parameters.insert({{"listen_addresses", node_.listen_address},
-                     {"port", std::to_string(node_.port)},
-                     {"cluster_name", "fta"},
-                     {"synchronous_standby_names", members_.get_nodes().size() > 1 ? "*" : ""}});
-  std::string text;
+  parameters.insert(
+      {{"listen_addresses", node_.listen_address}, {"port", std::to_string(node_.port)}, {"cluster_name", "fta"}});
+  // Patroni's postgresql.conf includes the base file too. It drops synchronous_standby_names on a former primary, and
+  // sets it again just before a promotion, but no commit waits until the checkpointer has read that change.
+  FTA_TRY(directory_.write(in_data_directory("postgresql.base.conf"),
+                           members_.get_nodes().size() > 1 ? "synchronous_standby_names = '*'\n" : ""));
+  std::string text = "include 'postgresql.base.conf'\n";
   for (const auto& [name, value] : parameters) {
     text += fmt::format("{} = '{}'\n", name,
                         boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "''"));
   }
   FTA_TRY(directory_.write(in_data_directory("postgresql.conf"), text));
-  FTA_TRY(directory_.write(in_data_directory("postgresql.base.conf"), ""));  // Patroni's postgresql.conf includes it.
   FTA_TRY(directory_.write(in_data_directory("pg_hba.conf"),
                            fmt::format("{0} all all all scram-sha-256\n{0} replication postgres all scram-sha-256\n",
                                        members_.has_tls() ? "hostssl" : "host")));
   return directory_.write(in_data_directory("standby.signal"), "");
 }
 
-bool Postgresql::has_unreached_timelines() const {
-  const auto names = list_unreached_timeline_files(directory_.get_path(in_data_directory("pg_wal")));
-  return names && !names->empty();
+std::optional<WalPosition> Postgresql::find_wal_end() const {
+  const auto position = cluster::find_wal_end(directory_.get_path(in_data_directory("pg_wal")));
+  return position ? std::optional(*position) : std::nullopt;
 }
 
 Status Postgresql::start() {

@@ -8,11 +8,14 @@
 
 namespace fta::cluster {
 
+constexpr double kQueryTimeoutS = 2;
+
 // The connection accepts both SQL and replication commands.
-Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node);
+Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node,
+                                                                  double timeout_s = kQueryTimeoutS);
 
 // Asks the server of any member.
-Result<WalState> query_wal_state(const Members& members, const NodeConfig& node);
+Result<WalState> query_wal_state(const Members& members, const NodeConfig& node, double timeout_s = kQueryTimeoutS);
 
 // Returns the server's parameters, by name.
 std::map<std::string, std::string> make_server_parameters(const Members& members);
@@ -52,8 +55,8 @@ class Postgresql {
   // True if the data is a copy that has not yet replayed enough WAL to be consistent.
   bool needs_more_wal() const;
 
-  // True if pg_wal has files that start() would remove; see wal_directory.h.
-  bool has_unreached_timelines() const;
+  // Thread-safe. Reads the WAL files; returns nothing if that fails.
+  std::optional<WalPosition> find_wal_end() const;
 
  private:
   std::string get_program(std::string_view name) const;

@@ -53,15 +53,13 @@ Status signal_until_done(const std::vector<ProcessTag>& tags, int signal,
   if (tags.empty()) return {};
   const double deadline_s = get_monotonic_s() + kSignalTimeoutS;
   for (int empty_scan_count = 0; empty_scan_count++ < 2;) {
-    for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-      const auto pid = parse_number<pid_t>(entry.path().filename().native());
-      const auto process = pid == 0 || pid == ::getpid() ? std::nullopt : inspect_process(pid, tags);
-      if (!process || !is_pending(*process)) continue;
-      if (::kill(pid, signal) != 0 && errno != ESRCH) {
-        return make_system_error("kill", std::to_string(pid));
+    for (const ProcessInfo& process : list_processes(tags)) {
+      if (!is_pending(process)) continue;
+      if (::kill(process.pid, signal) != 0 && errno != ESRCH) {
+        return make_system_error("kill", std::to_string(process.pid));
       }
       if (get_monotonic_s() > deadline_s) {
-        return make_error(ErrorCode::timeout, "process {} does not react to signal {}", pid, signal);
+        return make_error(ErrorCode::timeout, "process {} does not react to signal {}", process.pid, signal);
       }
       empty_scan_count = 0;
     }
@@ -128,7 +126,17 @@ std::optional<ProcessInfo> inspect_process(pid_t pid, const std::vector<ProcessT
   // A zombie still holds its files and ports until its last thread has exited.
   if (state.empty() || (state == "Z" && read_labelled_value(directory / "status", "Threads:") == "1"))
     return std::nullopt;
-  return ProcessInfo{pid, state == "T" || state == "t"};
+  return ProcessInfo{pid, state == "T" || state == "t", state == "D"};
+}
+
+std::vector<ProcessInfo> list_processes(const std::vector<ProcessTag>& tags) {
+  std::vector<ProcessInfo> processes;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const auto pid = parse_number<pid_t>(entry.path().filename().native());
+    if (pid == 0 || pid == ::getpid()) continue;
+    if (const auto process = inspect_process(pid, tags)) processes.push_back(*process);
+  }
+  return processes;
 }
 
 Status kill_processes(const std::vector<ProcessTag>& tags) { return kill_processes_except(tags, 0); }

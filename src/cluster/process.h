@@ -24,10 +24,14 @@ ProcessTag get_own_tag();
 struct ProcessInfo {
   pid_t pid = 0;
   bool is_stopped = false;
+  bool is_waiting_for_disk = false;
 };
 
 // Returns nothing unless `pid` is alive and has one of `tags`.
 std::optional<ProcessInfo> inspect_process(pid_t pid, const std::vector<ProcessTag>& tags);
+
+// Returns the other processes that have one of `tags`.
+std::vector<ProcessInfo> list_processes(const std::vector<ProcessTag>& tags);
 
 // Each returns once every other process with one of `tags` has been reached, including those forked meanwhile.
 Status kill_processes(const std::vector<ProcessTag>& tags);

@@ -31,29 +31,41 @@ Status check_promotion(const Candidacy& candidacy) {
   if (candidacy.reports.size() <= candidacy.member_count / 2) {
     return make_error(ErrorCode::unavailable, "no majority of the members answers");
   }
-  if (candidacy.is_synchronous_standby && own.is_caught_up && check_timeline_is_unused(candidacy, own.wal->timeline)) {
-    return {};
-  }
+  const Status timeline_status = check_timeline_is_unused(candidacy, own.wal->timeline);
+  const bool is_complete = candidacy.is_complete_in_etcd && own.is_caught_up && timeline_status;
+  if (is_complete && !candidacy.must_win_ties) return {};
   if (!is_settled(own, candidacy.name)) return make_error(ErrorCode::unavailable, "its own WAL replay is unfinished");
 
+  const std::pair own_position(own.wal->timeline, own.wal->lsn);
   size_t compared_count = 0;
   size_t caught_up_count = 0;
+  Status ranking;
+  std::string obstacle;
   for (const auto& [name, report] : candidacy.reports) {
-    if (report.is_empty || report.is_incomplete) ++compared_count;
-    if (report.is_empty || report.is_incomplete || !is_settled(report, candidacy.name)) continue;
-    const auto order = std::pair(report.wal->timeline, report.wal->lsn) <=> std::pair(own.wal->timeline, own.wal->lsn);
-    if (std::is_gt(order) || (std::is_eq(order) && candidacy.must_win_ties && name < candidacy.name)) {
-      return make_error(ErrorCode::unavailable, "{} has at least as much WAL", name);
+    if (report.is_empty) {
+      ++compared_count;
+    } else if (is_settled(report, candidacy.name)) {
+      const auto order = std::pair(report.wal->timeline, report.wal->lsn) <=> own_position;
+      if (std::is_gt(order) || (std::is_eq(order) && candidacy.must_win_ties && name < candidacy.name)) {
+        ranking = make_error(ErrorCode::unavailable, "{} has at least as much WAL", name);
+      }
+      ++compared_count;
+      if (report.is_caught_up) ++caught_up_count;
+    } else if (report.wal_end && std::pair(report.wal_end->timeline, report.wal_end->lsn) <= own_position) {
+      ++compared_count;
+    } else if (report.wal_end) {
+      obstacle = fmt::format("; {} has more WAL, but its PostgreSQL cannot start", name);
     }
-    ++compared_count;
-    if (report.is_caught_up) ++caught_up_count;
   }
-  if (compared_count == candidacy.member_count || candidacy.is_forced) return {};
+  if (compared_count == candidacy.member_count || candidacy.is_forced) return ranking;
   // Each commit is on two members, so one member can be absent if none of the others has lost anything.
-  if (caught_up_count + 1 >= candidacy.member_count) return check_timeline_is_unused(candidacy, own.wal->timeline);
-  return make_error(ErrorCode::unavailable,
-                    "waiting for all {} members: {} have reported their position, and {} have caught up since starting",
-                    candidacy.member_count, compared_count, caught_up_count);
+  if (caught_up_count + 1 >= candidacy.member_count) return ranking ? timeline_status : ranking;
+  // No other member passes, so the ranking does not matter.
+  if (is_complete) return {};
+  return make_error(
+      ErrorCode::unavailable,
+      "waiting for all {} members: {} have reported their position, and {} have caught up since starting{}",
+      candidacy.member_count, compared_count, caught_up_count, obstacle);
 }
 
 }  // namespace fta::cluster

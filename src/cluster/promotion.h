@@ -10,6 +10,12 @@
 
 namespace fta::cluster {
 
+struct WalPosition {
+  int64_t timeline = 0;
+  int64_t lsn = 0;
+  FTA_FIELDS(WalPosition, timeline, lsn)
+};
+
 // What a running PostgreSQL server reports about its WAL.
 struct WalState {
   bool is_primary = false;
@@ -24,19 +30,20 @@ struct WalState {
 struct MemberReport {
   std::optional<WalState> wal;  // Empty if PostgreSQL does not answer.
   bool is_empty = false;        // It has no data directory.
-  bool is_incomplete = false;   // It has a copy that cannot open without more WAL.
   bool is_caught_up = false;    // It has caught up with a primary since it started, so its disk is not an old one.
+  // If PostgreSQL has failed to open: no commit that this member confirmed is after this position.
+  std::optional<WalPosition> wal_end;
   // The last promotion to which it consented.
   int64_t reserved_timeline = 0;
   std::string reserved_for;
-  FTA_FIELDS(MemberReport, wal, is_empty, is_incomplete, is_caught_up, reserved_timeline, reserved_for)
+  FTA_FIELDS(MemberReport, wal, is_empty, is_caught_up, wal_end, reserved_timeline, reserved_for)
 };
 
 struct Candidacy {
   std::string name;
   size_t member_count = 0;
   std::map<std::string, MemberReport> reports;  // Of the members that answered, including the candidate.
-  bool is_synchronous_standby = false;          // The last primary named it in etcd.
+  bool is_complete_in_etcd = false;             // It was the last primary, or that one's synchronous standby.
   bool is_forced = false;                       // An operator accepts the loss of what the absent members hold.
   bool must_win_ties = false;                   // Of two equal members only the one with the lower name passes.
 };

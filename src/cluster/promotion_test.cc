@@ -15,7 +15,7 @@ Candidacy make_candidacy(std::map<std::string, MemberReport> reports) { return {
 TEST(Promotion, RestartedMemberNeedsAllPeers) {
   Candidacy candidacy = make_candidacy({{"a", make_standby(2, 10, true)}, {"b", make_standby(2, 20, false)}});
   EXPECT_FALSE(check_promotion(candidacy));
-  candidacy.is_synchronous_standby = true;
+  candidacy.is_complete_in_etcd = true;
   EXPECT_FALSE(check_promotion(candidacy));
   candidacy.reports["c"] = {};  // Its PostgreSQL does not answer.
   EXPECT_FALSE(check_promotion(candidacy));
@@ -46,7 +46,7 @@ TEST(Promotion, TwoCaughtUpMembersSufficeOnceTheirPositionsAreFinal) {
 
 TEST(Promotion, CaughtUpSynchronousStandbyNeedsOnlyAMajority) {
   Candidacy candidacy = make_candidacy({{"b", make_standby(2, 10, true)}});
-  candidacy.is_synchronous_standby = true;
+  candidacy.is_complete_in_etcd = true;
   EXPECT_FALSE(check_promotion(candidacy));
   candidacy.reports["a"] = {};
   EXPECT_TRUE(check_promotion(candidacy));
@@ -54,12 +54,33 @@ TEST(Promotion, CaughtUpSynchronousStandbyNeedsOnlyAMajority) {
 
 TEST(Promotion, TimelineOfAnAbsentMemberIsNotReused) {
   Candidacy candidacy = make_candidacy({{"a", make_standby(2, 10, true)}, {"b", make_standby(2, 10, true)}});
-  candidacy.is_synchronous_standby = true;
+  candidacy.is_complete_in_etcd = true;
   candidacy.reports["a"].reserved_timeline = 3;
   candidacy.reports["a"].reserved_for = "c";
   EXPECT_FALSE(check_promotion(candidacy));
   candidacy.reports["c"] = make_standby(2, 10, false);  // It never started that timeline.
   EXPECT_TRUE(check_promotion(candidacy));
+}
+
+TEST(Promotion, LastPrimaryIsNominatedOnlyIfNoOtherMemberCanBe) {
+  Candidacy candidacy = make_candidacy({{"a", make_standby(2, 10, false)}, {"b", make_standby(2, 10, true)}});
+  candidacy.must_win_ties = true;
+  EXPECT_FALSE(check_promotion(candidacy));
+  candidacy.is_complete_in_etcd = true;
+  EXPECT_TRUE(check_promotion(candidacy));
+  candidacy.reports["a"].is_caught_up = true;
+  EXPECT_FALSE(check_promotion(candidacy));
+}
+
+TEST(Promotion, MemberThatCannotStartCountsUnlessItHasMoreWal) {
+  Candidacy candidacy = make_candidacy({{"b", make_standby(2, 10, false)}, {"c", make_standby(2, 9, false)}});
+  candidacy.must_win_ties = true;
+  candidacy.reports["a"].wal_end = {2, 10};
+  EXPECT_TRUE(check_promotion(candidacy));
+  candidacy.reports["a"].wal_end = {2, 11};
+  EXPECT_FALSE(check_promotion(candidacy));
+  candidacy.reports["a"].wal_end = {3, 5};
+  EXPECT_FALSE(check_promotion(candidacy));
 }
 
 TEST(Promotion, ForcedMemberStillYieldsToMoreWal) {

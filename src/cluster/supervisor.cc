@@ -12,6 +12,7 @@
 #include "cluster/patroni.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
+#include "cluster/stall_detector.h"
 #include "common/clock.h"
 #include "http/server.h"
 
@@ -21,10 +22,12 @@ namespace {
 constexpr double kUnsettledIntervalS = 0.1;
 constexpr double kSettledIntervalS = 1;
 constexpr double kSynchronousStandbyPriorityS = 2;  // Its exclusive time to take a vacant leader key.
-constexpr double kIdleStallTimeoutS = 10;
-constexpr double kClosedStallTimeoutS = 300;  // For a standby that does not accept connections.
-constexpr double kStateLifetimeS = 4;         // After a pause, the last state is not reported.
-constexpr int kMaxRecoveryFailureCount = 3;
+constexpr double kStateLifetimeS = 4;               // After a pause, the last state is not reported.
+constexpr double kProgressSampleIntervalS = 1;
+constexpr int kMinStallTimeoutS = 10;
+constexpr int kRebuildStallCount = 2;  // The first stall only restarts the member.
+constexpr int kMaxDeferredStallCount = 4;
+constexpr const char* kSystemIdLabel = "Database system identifier";
 
 class Supervisor {
  public:
@@ -34,7 +37,9 @@ class Supervisor {
         directory_(directory),
         postgresql_(members, node, directory),
         etcd_(members, node, directory),
-        election_(members, node, postgresql_, etcd_.get_client()) {}
+        election_(members, node, postgresql_, etcd_.get_client()),
+        // After a refused promotion, Patroni waits for the lifetime of the leader key.
+        stall_detector_(std::max(kMinStallTimeoutS, 2 * members.get_settings().catalog_leader_ttl_s)) {}
 
   Status handle_request(http::Exchange& exchange);
   Status supervise_member(const std::stop_token& stop);
@@ -46,7 +51,10 @@ class Supervisor {
   Status monitor_member(const std::stop_token& stop);
   Status reconcile_with_leader(const EtcdEntry& leader, const EtcdEntry& sync_entry);
   Status follow_primary(const NodeConfig& primary, const Result<WalState>& own);
-  Status discard_data_if_replaceable(const Error& cause);
+  Status run_election(const EtcdEntry& sync_entry, const Result<WalState>& own, bool has_sync_standby);
+  Status check_progress(bool is_in_expected_state, const Result<WalState>& own, std::string_view problem);
+  Result<const NodeConfig*> find_other_primary();
+  bool can_discard_data(const NodeConfig& primary);
   void update_state(const std::function<void(MemberState&)>& update);
   void set_message(const std::string& message);
 
@@ -56,13 +64,11 @@ class Supervisor {
   Postgresql postgresql_;
   EtcdMember etcd_;
   Election election_;
+  StallDetector stall_detector_;
   pid_t patroni_pid_ = 0;
-  int recovery_failure_count_ = 0;
   double leader_seen_at_s_ = 0;
   std::optional<WalState> catch_up_target_;
-  int64_t replayed_lsn_ = 0;
-  double stall_s_ = 0;
-  bool has_lost_source_ = false;  // The primary changed or was absent before a rewind or clone became consistent.
+  double next_sample_at_s_ = 0;
   std::atomic<double> checked_at_s_ = 0;
 
   std::mutex mutex_;
@@ -121,7 +127,9 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
     if (etcd_pid == 0) etcd_.reset();
     const bool is_transient = error.code == ErrorCode::unavailable || error.code == ErrorCode::timeout;
     update_state([&](MemberState& state) {
-      state = {.failure_count = state.failure_count + (is_transient ? 0 : 1), .message = error.message};
+      state = {.failure_count = state.failure_count + (is_transient ? 0 : 1),
+               .stall_count = stall_detector_.get_stall_count(),
+               .message = error.message};
     });
   } while (sleep_for(0.3, stop));
   return {};
@@ -138,12 +146,14 @@ Status Supervisor::run_programs(const std::stop_token& stop) {
   FTA_TRY(prepare_etcd_keys());
   if (recovery) recovery = postgresql_.wait_for_recovery(stop);
   if (!recovery) {
-    const bool is_persistent = !stop.stop_requested() && ++recovery_failure_count_ >= kMaxRecoveryFailureCount;
-    return is_persistent ? discard_data_if_replaceable(recovery.error()) : recovery;
+    if (stop.stop_requested()) return recovery;
+    FTA_TRY(check_progress(false, tl::unexpected(recovery.error()), recovery.error().message));
+    // `cluster up` gives up only on a member that a rebuild has not repaired.
+    if (stall_detector_.get_stall_count() < kRebuildStallCount) recovery.error().code = ErrorCode::unavailable;
+    return recovery;
   }
-  recovery_failure_count_ = 0;
   if (!postgresql_.is_empty()) {
-    const std::string system_id = FTA_TRY(postgresql_.read_control_value("Database system identifier"));
+    const std::string system_id = FTA_TRY(postgresql_.read_control_value(kSystemIdLabel));
     FTA_TRY(etcd_.get_client().compare_and_set({{"initialize", 0}}, "initialize", system_id));
   }
   patroni_pid_ = FTA_TRY(start_patroni(members_, node_, directory_));
@@ -173,8 +183,7 @@ Status Supervisor::prepare_etcd_keys() {
 
 Status Supervisor::monitor_member(const std::stop_token& stop) {
   leader_seen_at_s_ = get_monotonic_s();
-  stall_s_ = 0;
-  has_lost_source_ = false;
+  catch_up_target_.reset();
   bool is_settled = false;
   do {
     if (!is_child_running(patroni_pid_)) return make_error(ErrorCode::internal, "Patroni has exited");
@@ -197,9 +206,8 @@ Status Supervisor::monitor_member(const std::stop_token& stop) {
 
 Status Supervisor::reconcile_with_leader(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
   const auto own = query_wal_state(members_, node_);
-  const bool is_incomplete = !own && postgresql_.needs_more_wal();
-  election_.set_incomplete(is_incomplete);
-  if (is_incomplete || postgresql_.is_empty()) election_.set_caught_up(false);
+  if (own) election_.set_stall(Stall::none);
+  if (postgresql_.is_empty() || (!own && postgresql_.needs_more_wal())) election_.set_caught_up(false);
   const bool has_sync_standby = parse_json<SyncState>(sync_entry.value).value_or(SyncState()).sync_standby.has_value();
   update_state([&](MemberState& state) {
     state.is_primary = leader.value == node_.name && own && own->is_primary;
@@ -208,62 +216,87 @@ Status Supervisor::reconcile_with_leader(const EtcdEntry& leader, const EtcdEntr
     if (state.is_current) state.failure_count = 0;
   });
 
-  if (const NodeConfig* primary = members_.find_node(leader.value)) {
-    leader_seen_at_s_ = get_monotonic_s();
-    set_message("");
-    return primary->name == node_.name ? Status() : follow_primary(*primary, own);
-  }
-  // Patroni now starts the server as a standby of nobody, and reconfigures only a server that accepts connections.
-  has_lost_source_ = has_lost_source_ || is_incomplete;
-  // Patroni starts the server without removing those files, and the election waits for this member's position.
-  if (!own && !is_incomplete && !postgresql_.is_empty() && postgresql_.has_unreached_timelines()) {
-    return make_error(ErrorCode::unavailable,
-                      "PostgreSQL cannot open with files of a timeline that it has not reached");
-  }
+  const NodeConfig* primary = members_.find_node(leader.value);
+  if (primary == nullptr) return run_election(sync_entry, own, has_sync_standby);
+  leader_seen_at_s_ = get_monotonic_s();
+  set_message("");
+  if (primary->name != node_.name) return follow_primary(*primary, own);
+  return check_progress(own && own->is_primary, own, "it has the leader key, but is not a primary that answers");
+}
+
+Status Supervisor::run_election(const EtcdEntry& sync_entry, const Result<WalState>& own, bool has_sync_standby) {
   if (FTA_TRY(initialize_if_all_empty())) return make_error(ErrorCode::unavailable, "the database is new");
-  if (members_.get_nodes().size() == 1) return {};
   if (has_sync_standby && get_monotonic_s() < leader_seen_at_s_ + kSynchronousStandbyPriorityS) return {};
-  const Status nomination = election_.nominate_self(sync_entry);
-  if (!nomination) set_message("not leading: " + nomination.error().message);
-  return {};
+  const Status nomination = members_.get_nodes().size() == 1 ? Status() : election_.nominate_self(sync_entry);
+  if (nomination) return check_progress(false, own, "Patroni does not take the leader key");
+  set_message("not leading: " + nomination.error().message);
+  const bool is_position_final = own && !own->is_primary && own->is_replay_idle && own->upstreams.empty();
+  return check_progress(is_position_final || postgresql_.is_empty(), own, "its WAL position is not final");
 }
 
-// Notices when this standby has caught up, and when it never will.
+// A standby is in its expected state whenever it has replayed what the primary had at an earlier check.
 Status Supervisor::follow_primary(const NodeConfig& primary, const Result<WalState>& own) {
-  const bool has_progressed = own && std::exchange(replayed_lsn_, own->lsn) != own->lsn;
-  if (has_progressed || postgresql_.is_empty() || directory_.contains(Postgresql::kChangeMarker)) stall_s_ = 0;
   const auto upstream = query_wal_state(members_, primary);
-  if (!upstream || !upstream->is_primary) return {};
-
-  const bool has_new_primary = catch_up_target_ && catch_up_target_->timeline != upstream->timeline;
-  has_lost_source_ = !own && (has_lost_source_ || (has_new_primary && postgresql_.needs_more_wal()));
-  if (!catch_up_target_ || has_new_primary) catch_up_target_ = *upstream;
-  const bool is_on_timeline = own && !own->is_primary && own->timeline == upstream->timeline;
-  if (is_on_timeline && own->lsn >= catch_up_target_->lsn && !election_.is_caught_up()) {
-    spdlog::info("caught up with {} on timeline {}", primary.name, own->timeline);
-    election_.set_caught_up(true);
+  if (!upstream || !upstream->is_primary) {
+    return own || postgresql_.is_empty() ? Status() : check_progress(false, own, "PostgreSQL does not answer");
   }
-  if (election_.is_caught_up()) catch_up_target_.reset();
-  const bool is_current = is_on_timeline && election_.is_caught_up();
-  update_state([&](MemberState& state) { state.is_current = is_current; });
-
-  // Sums intervals instead of reading the clock, so that a pause does not count.
-  if (is_on_timeline && own->lsn >= upstream->lsn) stall_s_ = 0;
-  if (!own || own->is_replay_idle) stall_s_ += is_current ? kSettledIntervalS : kUnsettledIntervalS;
-  if (stall_s_ < (own || has_lost_source_ ? kIdleStallTimeoutS : kClosedStallTimeoutS)) return {};
-  return discard_data_if_replaceable({ErrorCode::unavailable, "the standby cannot follow " + primary.name});
+  election_.set_stall(Stall::none);
+  if (!catch_up_target_ || catch_up_target_->timeline != upstream->timeline) catch_up_target_ = *upstream;
+  const bool is_on_timeline = own && !own->is_primary && own->timeline == upstream->timeline;
+  const bool has_reached_target = is_on_timeline && own->lsn >= catch_up_target_->lsn;
+  if (has_reached_target) {
+    if (!election_.is_caught_up()) spdlog::info("caught up with {} on timeline {}", primary.name, own->timeline);
+    election_.set_caught_up(true);
+    catch_up_target_ = *upstream;
+  }
+  update_state([&](MemberState& state) { state.is_current = is_on_timeline && election_.is_caught_up(); });
+  return check_progress(has_reached_target, own, "it does not follow " + primary.name);
 }
 
-// Returns `cause`, after discarding the data if a primary that holds the leader key can provide a new copy.
-Status Supervisor::discard_data_if_replaceable(const Error& cause) {
-  const NodeConfig* primary = members_.find_node(FTA_TRY(etcd_.get_client().get("leader")).value);
-  if (primary != nullptr && primary->name != node_.name && FTA_TRY(query_wal_state(members_, *primary)).is_primary) {
-    spdlog::warn("discarding the data, to clone {}: {}", primary->name, cause.message);
+// The one rule for a member that is not in its expected state and makes no progress: restart it, and if that does not
+// help, rebuild it from the primary. Fails if the member must restart.
+Status Supervisor::check_progress(bool is_in_expected_state, const Result<WalState>& own, std::string_view problem) {
+  if (is_in_expected_state) {
+    stall_detector_.reset();
+    update_state([](MemberState& state) { state.stall_count = 0; });
+    next_sample_at_s_ = get_monotonic_s() + kProgressSampleIntervalS;
+  }
+  if (get_monotonic_s() < next_sample_at_s_) return {};
+  next_sample_at_s_ = get_monotonic_s() + kProgressSampleIntervalS;
+  Activity activity = sample_activity(get_own_tag());
+  if (own) activity.positions.push_back(std::to_string(own->lsn));
+  if (!stall_detector_.record_sample(activity)) return {};
+
+  FTA_TRY(kill_processes_except({get_own_tag()}, etcd_.get_usable_pid()));
+  const bool is_incomplete = postgresql_.needs_more_wal();
+  const NodeConfig* primary = FTA_TRY(find_other_primary());
+  if (primary == nullptr) {
+    election_.set_stall(is_incomplete ? Stall::incomplete_copy : Stall::complete_copy);
+  } else if (is_incomplete || (stall_detector_.get_stall_count() >= kRebuildStallCount && can_discard_data(*primary))) {
+    spdlog::warn("discarding the data, to clone {}: {}", primary->name, problem);
     election_.set_caught_up(false);
-    FTA_TRY(kill_processes_except({get_own_tag()}, etcd_.get_usable_pid()));
     FTA_TRY(postgresql_.discard_data());
   }
-  return tl::unexpected(cause);
+  return make_error(ErrorCode::unavailable, "the member has stalled: {}", problem);
+}
+
+// Returns nullptr unless another member has the leader key and answers as a primary.
+Result<const NodeConfig*> Supervisor::find_other_primary() {
+  const NodeConfig* leader = members_.find_node(FTA_TRY(etcd_.get_client().get("leader")).value);
+  const bool is_primary = leader != nullptr && query_wal_state(members_, *leader).value_or(WalState()).is_primary;
+  return is_primary && leader->name != node_.name ? leader : nullptr;
+}
+
+// The primary has every acknowledged commit. But this copy can be the only other one until the third member has caught
+// up, or can be another catalog's (R7).
+bool Supervisor::can_discard_data(const NodeConfig& primary) {
+  for (const auto& [name, state] : members_.get_states()) {
+    const bool is_catching_up =
+        name != node_.name && name != primary.name && !state.is_current && state.stall_count == 0;
+    if (is_catching_up && stall_detector_.get_stall_count() < kMaxDeferredStallCount) return false;
+  }
+  const auto system_id = postgresql_.read_control_value(kSystemIdLabel);
+  return !system_id || *system_id == etcd_.get_client().get("initialize").value_or(EtcdEntry()).value;
 }
 
 // Keeps the caller's variables for PostgreSQL, etcd, Patroni and proxies from the children.

@@ -58,5 +58,32 @@ TEST_F(WalDirectory, KeepsSegmentWithoutParent) {
   EXPECT_TRUE(contains(kForkSegment) && contains(kHistory));
 }
 
+// Records of 100 bytes take 104 with their padding.
+TEST_F(WalDirectory, FindsTheEndOfTheLastCompleteRecord) {
+  constexpr uint64_t kStartLsn = 0x106000000;
+  std::string segment(16 << 20, '\0');
+  const auto put = [&](uint64_t offset, uint64_t value) { std::memcpy(&segment[offset], &value, sizeof(value)); };
+  const auto find_end_offset = [&] {
+    EXPECT_TRUE(replace_file(directory_ / kParentSegment, segment));
+    EXPECT_TRUE(replace_file(directory_ / "000000030000000100000007", segment));  // A recycled segment.
+    const WalPosition position = find_wal_end(directory_).value();
+    EXPECT_EQ(position.timeline, 3);
+    return position.lsn - kStartLsn;
+  };
+  EXPECT_FALSE(find_wal_end(directory_));
+  put(8, kStartLsn);
+  put(40, 100);
+  put(144, 100);
+  EXPECT_EQ(find_end_offset(), 144);  // The second record is left over: it does not point to the first.
+  put(152, kStartLsn + 40);
+  EXPECT_EQ(find_end_offset(), 248);
+  put(248, 8192);
+  put(256, kStartLsn + 144);
+  EXPECT_EQ(find_end_offset(), 248);  // The third continues on a page that is missing.
+  put(8192 + 8, kStartLsn + 8192);
+  put(8192 + 16, 248);
+  EXPECT_EQ(find_end_offset(), 8192 + 24 + 248);
+}
+
 }  // namespace
 }  // namespace fta::cluster

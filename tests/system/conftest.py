@@ -22,7 +22,8 @@ import uuid
 
 import pytest
 
-pytest.register_assert_rewrite("harness")
+pytest.register_assert_rewrite("harness", "catalog_harness")
+import catalog_harness  # noqa: E402
 import harness  # noqa: E402
 
 LOG_LINE_COUNT = 25
@@ -67,6 +68,11 @@ def make_cluster():
 @pytest.fixture
 def cluster(request, make_cluster):
     return make_cluster().up(**get_settings(request.node))
+
+
+@pytest.fixture
+def catalog(make_cluster):
+    return catalog_harness.start_catalog(make_cluster().directory)
 
 
 @pytest.fixture(scope="module")

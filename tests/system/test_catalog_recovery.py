@@ -1,16 +1,13 @@
 """R8 for catalog members: old and empty disks, failover, and restarts of the whole catalog."""
 
 import contextlib
-import itertools
 import json
 import os
 import pathlib
 import random
-import shutil
 import signal
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,132 +15,8 @@ import psycopg2
 import pytest
 
 import harness
+from catalog_harness import MEMBERS, OBSERVATION_S, Catalog, list_pids, run_with_patroni_etcd_client
 from harness import wait_until
-
-MEMBERS = ["catalog-0", "catalog-1", "catalog-2"]
-OBSERVATION_S = 10  # Twice the leader key's lifetime.
-
-
-class Catalog(harness.Cluster):
-    """A cluster of catalog members only, with a table in which every acknowledged row must survive."""
-
-    def __init__(self, directory):
-        super().__init__(directory)
-        self.acknowledged_ids = set()
-        self.next_ids = itertools.count()
-
-    def wait_until_redundant(self):
-        def is_redundant():
-            return sorted(node["detail"] for node in self.get_nodes("catalog", True)) == ["primary"] + ["standby"] * 2
-        wait_until(is_redundant, 120, "one primary and two caught-up standbys")
-
-    def get_roles(self):
-        """Returns the names of the primary, the synchronous standby and the other standby."""
-        primary = self.wait_for_leader("catalog")
-        synchronous = self.query_catalog("SHOW synchronous_standby_names")[0][0].strip('"')
-        return primary, synchronous, next(name for name in MEMBERS if name not in (primary, synchronous))
-
-    def try_insert(self, name=None):
-        row_id = next(self.next_ids)
-        with contextlib.suppress(psycopg2.Error), contextlib.closing(self.connect_to_catalog(name)) as connection:
-            connection.cursor().execute("INSERT INTO public.probe VALUES (%s)", [row_id])
-            if not connection.notices:  # A warning means that the commit was not replicated.
-                self.acknowledged_ids.add(row_id)
-                return True
-        return False
-
-    def insert_rows(self, count, name=None):
-        for _ in range(count):
-            wait_until(lambda: self.try_insert(name), description="a commit")
-
-    def read_ids(self, name=None):
-        return {row[0] for row in self.query_catalog("SELECT id FROM public.probe", name=name)}
-
-    def check_rows(self, may_demote=False):
-        """`may_demote` waits for a primary: one that was paused beyond its key's lifetime can commit and demote."""
-        def read_from_primary():
-            with contextlib.suppress(psycopg2.OperationalError):
-                return [self.read_ids()]
-        self.insert_rows(1)
-        expected_ids = set(self.acknowledged_ids)
-        actual_ids = wait_until(read_from_primary, description="a primary")[0] if may_demote else self.read_ids()
-        assert expected_ids - actual_ids == set()
-
-    def check_recovery(self, may_demote=False):
-        def has_all_rows(name):
-            with contextlib.suppress(psycopg2.OperationalError):
-                return self.acknowledged_ids <= self.read_ids(name)
-        self.check_rows(may_demote)
-        for name in MEMBERS:
-            wait_until(lambda: has_all_rows(name), 120, f"all rows on {name}")
-        self.wait_until_redundant()
-
-    def check_no_primary(self):
-        deadline_s = time.monotonic() + OBSERVATION_S
-        while time.monotonic() < deadline_s:
-            with pytest.raises(psycopg2.OperationalError):
-                self.connect_to_catalog()
-            time.sleep(0.05)
-
-    def kill_all(self):
-        self.pause(*MEMBERS)
-        self.kill(*MEMBERS)
-
-    def copy_disk(self, name):
-        """Takes the equivalent of a disk snapshot."""
-        self.pause(name)
-        shutil.copytree(self.get_data_directory(name), self.directory / f"{name}.copy", symlinks=True)
-        self.resume(name)
-
-    def replace_disk(self, name, state):
-        shutil.rmtree(self.get_data_directory(name))
-        if state == "old":
-            shutil.copytree(self.directory / f"{name}.copy", self.get_data_directory(name), symlinks=True)
-
-    def age_disks(self, state):
-        """Prepares replace_disk for every member, and then writes rows that the copies lack."""
-        for name in MEMBERS if state == "old" else []:
-            self.copy_disk(name)
-        self.wait_until_redundant()
-        self.insert_rows(200)
-
-    @contextlib.contextmanager
-    def write_continuously(self):
-        is_done = threading.Event()
-
-        def write_rows():
-            while not is_done.is_set():
-                if not self.try_insert():
-                    time.sleep(0.05)
-        threads = [threading.Thread(target=write_rows, daemon=True) for _ in range(3)]
-        for thread in threads:
-            thread.start()
-        try:
-            yield
-        finally:
-            is_done.set()
-        for thread in threads:
-            thread.join()
-
-
-@pytest.fixture
-def catalog(make_cluster):
-    catalog = Catalog(make_cluster().directory)
-    catalog.up("--catalog-only", **harness.DEFAULT_SETTINGS, catalog_max_wal_bytes="64MiB", log_level="debug")
-    catalog.wait_until_redundant()
-    catalog.query_catalog("CREATE TABLE public.probe (id int PRIMARY KEY)")
-    catalog.insert_rows(5)
-    return catalog
-
-
-def list_pids(cluster, name, title):
-    """Returns the descendants of node `name` whose command line contains `title`."""
-    listing = subprocess.check_output(["ps", "-ewwo", "pid,ppid,args"], text=True)
-    rows = [line.split(None, 2) for line in listing.splitlines()]
-    pids = {str(cluster.get_node(name)["pid"])}
-    for _ in range(3):
-        pids |= {pid for pid, parent_pid, _ in rows if parent_pid in pids}
-    return [int(pid) for pid, _, command in rows if pid in pids and title in command]
 
 
 @pytest.mark.parametrize("state", ["old", "empty"])
@@ -317,19 +190,6 @@ def test_no_answer_precedes_the_confirmation_of_a_standby(cluster, method):
         for pid in receiver_pids:
             os.kill(pid, signal.SIGCONT)
     assert not is_answered and response.result().ok
-
-
-def run_with_patroni_etcd_client(catalog, source):
-    """Runs `source` after a member's Patroni launcher. connect(scope, name) returns Patroni's client for its etcd."""
-    prelude = """
-import json, runpy, sys
-from patroni.dcs.etcd3 import Etcd3
-runpy.run_path(sys.argv[1] + "/bin/patroni")
-def connect(scope, name):
-    options = json.load(open(sys.argv[1] + "/patroni.yml"))["etcd3"]
-    return Etcd3({**options, "scope": scope, "name": name, "ttl": 60, "loop_wait": 1, "retry_timeout": 10})
-"""
-    subprocess.run([sys.executable, "-c", prelude + source, catalog.get_data_directory(MEMBERS[0])], check=True)
 
 
 def test_patroni_with_a_stale_view_does_not_overwrite_the_leader_key(catalog):

@@ -1,0 +1,175 @@
+"""Catalog members that stop making progress, and properties of PostgreSQL, Patroni and etcd that they rely on."""
+
+import contextlib
+import os
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from catalog_harness import MEMBERS, OBSERVATION_S, Catalog, list_pids, run_with_patroni_etcd_client, start_catalog
+from harness import wait_until
+
+
+def signal_processes(catalog, names, title, signal_number):
+    pids = [pid for name in names for pid in wait_until(lambda: list_pids(catalog, name, title), description=title)]
+    for pid in pids:
+        os.kill(pid, signal_number)
+    return pids
+
+
+def corrupt_control_file(catalog, name):
+    """Returns a function that repairs it."""
+    path = catalog.get_data_directory(name) / "postgresql/global/pg_control"
+    content = path.read_bytes()
+    path.write_bytes(content[:100] + bytes(byte ^ 255 for byte in content[100:110]) + content[110:])
+    return lambda: path.write_bytes(content)
+
+
+def start_blocked_clone(catalog, name, primary):
+    """pg_basebackup first waits for a checkpoint."""
+    catalog.kill(name)
+    catalog.replace_disk(name, "empty")
+    signal_processes(catalog, [primary], "checkpointer", signal.SIGSTOP)
+    catalog.start(name)
+    wait_until(lambda: list_pids(catalog, primary, "sending backup"), description="the clone's start")
+
+
+def test_member_that_cannot_start_does_not_block_the_election_and_is_rebuilt(catalog):
+    catalog.check_recovery()
+    name = catalog.get_roles()[2]
+    catalog.kill_all()
+    corrupt_control_file(catalog, name)
+    catalog.start(*MEMBERS)
+    catalog.check_recovery()
+
+
+def test_member_that_cannot_start_blocks_the_election_if_only_it_has_a_commit(catalog):
+    catalog.age_disks("old")
+    catalog.kill(catalog.get_roles()[2])
+    catalog.insert_rows(1)
+    primary, synchronous, _ = catalog.get_roles()
+    catalog.kill_all()
+    catalog.replace_disk(primary, "old")
+    repair_control_file = corrupt_control_file(catalog, synchronous)
+    catalog.start(*MEMBERS)
+    wait_until(lambda: any(f"{synchronous} has more WAL" in node["detail"]
+                           for node in catalog.get_nodes("catalog", True)))
+    catalog.check_no_primary()
+    repair_control_file()
+    catalog.check_recovery()
+
+
+def test_clone_whose_source_goes_silent_is_repeated_from_the_next_primary(catalog):
+    primary, _, other = catalog.get_roles()
+    start_blocked_clone(catalog, other, primary)
+    catalog.pause(primary)
+    catalog.insert_rows(1, catalog.wait_for_leader("catalog", excluded_name=primary))
+    catalog.resume(primary)
+    catalog.check_recovery()
+
+
+def test_last_primary_leads_again_with_one_member_down_and_one_not_caught_up(catalog):
+    primary, synchronous, other = catalog.get_roles()
+    start_blocked_clone(catalog, other, primary)
+    catalog.kill(synchronous)
+    signal_processes(catalog, [primary], "bin/patroni", signal.SIGKILL)
+    wait_until(lambda: "Patroni has exited" in catalog.read_log(primary))
+    catalog.check_rows()
+    catalog.start(synchronous)
+    catalog.check_recovery()
+
+
+@pytest.mark.parametrize("title", ["bin/patroni", "startup", "postgres -D"])
+def test_failover_completes_although_a_process_of_each_standby_hangs(catalog, title):
+    primary, *standbys = catalog.get_roles()
+    signal_processes(catalog, standbys, title, signal.SIGSTOP)
+    catalog.insert_rows(5, primary)
+    catalog.kill(primary)
+    catalog.check_rows()
+    catalog.start(primary)
+    catalog.check_recovery()
+
+
+def test_backward_clock_step_causes_no_failover(make_cluster):
+    offset_path = (directory := make_cluster().directory) / "clock-offset"
+    offset_path.write_text("0")
+    (python_path := directory / "python").write_text(f"""#!{sys.executable}
+import pathlib, runpy, sys, time
+get_real_time = time.time
+time.time = lambda: get_real_time() + int(pathlib.Path("{offset_path}").read_text() or 0)
+del sys.argv[0]
+runpy.run_path(sys.argv[0], run_name="__main__")
+""")
+    for path in (directory, python_path):
+        path.chmod(0o755)
+    catalog = start_catalog(make_cluster().directory, python_program=python_path)
+    connection = catalog.connect_to_catalog()
+    offset_path.write_text("-3600")
+    time.sleep(OBSERVATION_S)
+    connection.cursor().execute("INSERT INTO public.probe VALUES (-1)")
+    assert not connection.notices
+
+
+@pytest.mark.settings(catalog_parameters="client_min_messages=error")
+def test_cancelled_commit_is_not_acknowledged(cluster):
+    """PostgreSQL reports success for it, with only a warning."""
+    def cancel_commits():
+        return cluster.query_catalog("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+    cluster.write_file("/f", b"content")
+    Catalog(cluster.directory).wait_until_redundant()
+    primary = cluster.wait_for_leader("catalog")
+    receiver_pids = signal_processes(cluster, set(MEMBERS) - {primary}, "walreceiver", signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        response = executor.submit(cluster.request, "DELETE", "/f")
+        for _ in range(15):
+            time.sleep(0.1)
+            wait_until(cancel_commits)
+        is_answered = response.done()
+        for pid in receiver_pids:
+            os.kill(pid, signal.SIGCONT)
+    assert not is_answered and response.result().ok
+
+
+def test_members_join_an_etcd_cluster_that_has_compacted_its_log(catalog):
+    """16,000 entries are about an hour of Patroni's writes. A new member then receives a snapshot, not the log."""
+    run_with_patroni_etcd_client(catalog, """
+from concurrent.futures import ThreadPoolExecutor
+def write_keys(client):
+    for _ in range(2000):
+        client.put("/test/key", "value")
+list(ThreadPoolExecutor(8).map(write_keys, [connect("test", "writer")._client for _ in range(8)]))
+""")
+    for name in reversed(catalog.get_roles()):
+        catalog.kill(name)
+        catalog.start(name)
+        catalog.check_recovery()
+
+
+def test_former_primary_waits_for_a_standby_although_its_checkpointer_is_busy(catalog):
+    """Commits wait only if the checkpointer has seen a non-empty synchronous_standby_names."""
+    candidate = catalog.wait_for_leader("catalog")
+    catalog.pause(candidate)
+    primary = catalog.wait_for_leader("catalog", excluded_name=candidate)
+    catalog.resume(candidate)
+    catalog.check_recovery()
+    third = next(name for name in MEMBERS if name not in (candidate, primary))
+    catalog.kill(third)
+    wait_until(lambda: catalog.query_catalog("SHOW synchronous_standby_names") == [(f'"{candidate}"',)])
+    catalog.start(third)
+    catalog.check_recovery()
+
+    checkpointer_pid, = signal_processes(catalog, [candidate], "checkpointer", signal.SIGSTOP)
+    startup_pid, = signal_processes(catalog, [third], "startup", signal.SIGSTOP)  # It cannot follow the candidate.
+    catalog.kill(primary)
+    wait_until(lambda: catalog.query_catalog("SELECT NOT pg_is_in_recovery()", name=candidate)[0][0])
+    with ThreadPoolExecutor() as executor:
+        insert = executor.submit(catalog.try_insert, candidate)
+        time.sleep(2)
+        is_answered = insert.done()
+        for pid in (checkpointer_pid, startup_pid):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+    assert not is_answered and insert.result()
