@@ -27,6 +27,9 @@ BOUNDARY_SIZES = [0, 1, 262139, 262140, 262141, 262144, 262145, 524280, 524288]
 MAX_FILE_BYTES = 1_500_000
 MAX_WRITE_ONCE_FILE_COUNT = 150
 MEAN_THINK_TIME_S = 0.05
+RACING_USER_COUNT = 4
+RACE_INTERVAL_S = 0.05
+MAX_RACE_JITTER_S = 0.002
 DEFERRAL_S = 2
 STAGE_WAIT_S = 4
 RESOLUTION_TIMEOUT_S = 180
@@ -83,8 +86,10 @@ class Workload:
 
     def run(self, client_count: int, supervise: Callable[[], object]) -> None:
         """Runs the clients until `supervise` returns, and then until they have resolved their operations."""
-        with concurrent.futures.ThreadPoolExecutor(client_count) as pool:
-            futures = [pool.submit(SimulatedUser(self, str(index)).run) for index in range(client_count)]
+        users = [*(SimulatedUser(self, str(index)) for index in range(client_count)),
+                 *(RacingUser(self, f"racing {index}") for index in range(RACING_USER_COUNT))]
+        with concurrent.futures.ThreadPoolExecutor(len(users)) as pool:
+            futures = [pool.submit(user.run) for user in users]
             try:
                 supervise()
             finally:
@@ -105,17 +110,23 @@ class SimulatedUser:
         self._signed_urls: list[tuple[str, str]] = []
 
     def run(self) -> None:
-        weights = {
-            self._put: 24, self._put_once: 2, self._put_invalid: 1.5, self._move_file: 6, self._move_directory: 3,
-            self._delete_file: 3, self._delete_in_bulk: 1.5, self._delete_directory: 2.5, self._replay: 3,
-            self._read: 22, self._read_signed_url: 3, self._head: 6, self._probe_archive: 8, self._stage: 6,
-            self._evict: 2}
-        while not self._workload.stop_event.wait(self._random.expovariate(1 / MEAN_THINK_TIME_S)):
+        weights = self._list_action_weights()
+        while not self._workload.stop_event.wait(self._choose_think_time_s()):
             if self._deferred and time.monotonic() > self._deferred[0]["attempts"][-1]["end_s"] + DEFERRAL_S:
                 self._resolve(self._deferred.pop(0))
             self._random.choices(list(weights), list(weights.values()))[0]()
         for operation in self._deferred:
             self._resolve(operation)
+
+    def _list_action_weights(self) -> dict[Callable[[], None], float]:
+        return {
+            self._put: 24, self._put_once: 2, self._put_invalid: 1.5, self._move_file: 6, self._move_directory: 3,
+            self._delete_file: 3, self._delete_in_bulk: 1.5, self._delete_directory: 2.5, self._replay: 3,
+            self._read: 22, self._read_signed_url: 3, self._head: 6, self._probe_archive: 8, self._stage: 6,
+            self._evict: 2}
+
+    def _choose_think_time_s(self) -> float:
+        return self._random.expovariate(1 / MEAN_THINK_TIME_S)
 
     def _choose_paths(self, names: list[str], count: int = 1) -> list[str]:
         group = self._random.choices(range(len(GROUP_WEIGHTS)), GROUP_WEIGHTS)[0]
@@ -287,3 +298,23 @@ class SimulatedUser:
             if state not in ("SUBMITTED", "STARTED") or time.monotonic() > deadline_s:
                 return state
             time.sleep(0.15)
+
+
+class RacingUser(SimulatedUser):
+    """Changes names in one group at the same instants as the other racing users, so that the transactions overlap."""
+
+    def _list_action_weights(self) -> dict[Callable[[], None], float]:
+        return {self._put: 8, self._move_file: 6, self._move_directory: 2, self._delete_file: 1,
+                self._delete_in_bulk: 2, self._delete_directory: 1, self._head: 3}
+
+    def _choose_think_time_s(self) -> float:
+        return RACE_INTERVAL_S - time.monotonic() % RACE_INTERVAL_S + self._random.uniform(0, MAX_RACE_JITTER_S)
+
+    def _choose_paths(self, names: list[str], count: int = 1) -> list[str]:
+        return [f"{self._workload.root}/race/{name}" for name in self._random.sample(names[:4], count)]
+
+    def _choose_readable_path(self) -> str:
+        return self._choose_paths(FILE_NAMES)[0]
+
+    def _choose_content(self) -> Record:
+        return {"size": self._random.choice([0, 16, 100]), "content_seed": self._random.getrandbits(48)}
