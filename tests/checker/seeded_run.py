@@ -6,6 +6,7 @@ import pathlib
 import random
 import time
 
+from closing_probes import check_delete_under_fast_clock, check_older_catalog, take_catalog_snapshot
 from cluster import Cluster
 from fake_clocks import FAKETIME_LIBRARIES
 from fault_schedule import FaultSchedule, run_workload
@@ -15,7 +16,6 @@ from history import Record, Recorder, load_history, select_events, wait_until
 from history_checks import check_history
 from injector import Injector
 from node_state import describe_nodes, is_recovered, list_fatal_log_lines
-from older_catalog import check_older_catalog, take_catalog_snapshot
 from recording_client import RecordingClient, Request, has_status
 from simulated_cluster import SimulatedCluster
 from standalone import are_all_nodes_alive, count_outcomes
@@ -92,6 +92,9 @@ def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_fa
         with watch_status(client, lambda: describe_members(cluster)):
             run_workload(injector, schedule, has_faults, lambda: take_catalog_snapshot(injector))
         result = finish_run(injector, RECOVERY_TIMEOUT_S, RECLAIM_DEADLINE_S)
+        if has_faults and cluster.has_fake_clocks and not result["violations"]:
+            result["faults"]["delete_under_fast_clock"] = 1
+            result["violations"] += check_delete_under_fast_clock(cluster, injector, RECLAIM_DEADLINE_S)
         # This replaces the catalog, which the diagnosis of an earlier violation needs.
         if has_faults and not result["violations"]:
             result["faults"]["older_catalog"] = 1

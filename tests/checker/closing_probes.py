@@ -1,18 +1,40 @@
-"""R7: after a run, the catalog goes back to its start. Every node must stop, and destroy nothing."""
+"""Probes that need an idle cluster, and so follow the final checks of a run."""
 
 import pathlib
 import random
+import time
 from typing import Iterator
 
 from cluster import Cluster
-from final_state import wait_until_settled
+from final_checks import list_unsettled_values
+from final_state import observe_cluster, wait_until_settled
 from history import Record, Violation, wait_until
 from injector import Injector
-from rule_probes import store_file
+from rule_probes import delete_path, store_file
+from simulated_cluster import SimulatedCluster
 from storage import restore_snapshot, summarize_storage, take_snapshot
 
+CLOCK_CHANGE_S = 2
 HALT_TIMEOUT_S = 90
 NEW_FILE_COUNT = 10  # The final read-back has evicted every replica.
+
+
+def check_delete_under_fast_clock(cluster: SimulatedCluster, injector: Injector,
+                                  reclaim_deadline_s: float) -> list[Violation]:
+    """P3: a time stamp from the future must not postpone the reclaim. During a run, another delete would hide it."""
+    def set_catalog_clocks(offset_s: int) -> None:
+        time.sleep(CLOCK_CHANGE_S)
+        for member in cluster.list_nodes("catalog"):
+            cluster.set_clock_offset(member, offset_s)
+        time.sleep(CLOCK_CHANGE_S)
+
+    set_catalog_clocks(3600)
+    for path in injector.workload.write_once_paths[:3]:
+        delete_path(injector, path)
+    set_catalog_clocks(0)
+    wait_until_settled(injector.client, reclaim_deadline_s)
+    return [Violation(kind, f"{reclaim_deadline_s} s after a delete under a clock that was 1 h ahead, {detail}")
+            for kind, detail in list_unsettled_values(observe_cluster(injector.client))]
 
 
 def list_member_directories(cluster: Cluster) -> list[pathlib.Path]:
@@ -39,7 +61,7 @@ def list_stored_items(summary: Record) -> set[str]:
 
 
 def check_older_catalog(injector: Injector, generator: random.Random) -> Iterator[Violation]:
-    """Requires an idle cluster. Each of the other nodes either keeps running or restarts, at random."""
+    """R7: the catalog goes back to its snapshot. Every node must stop and destroy nothing, restarted or not."""
     for _ in range(NEW_FILE_COUNT):
         store_file(injector, generator)
     wait_until_settled(injector.client, HALT_TIMEOUT_S)
