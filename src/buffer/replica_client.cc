@@ -16,6 +16,7 @@ using catalog::NodeInfo;
 using catalog::ReplicaLocation;
 
 constexpr int kUploadReplicaCount = 2;
+constexpr double kRefreshTimeoutS = 2;
 
 const NodeInfo* find_node(const catalog::NodeList& list, NodeId node_id) {
   const auto found = std::ranges::find(list.nodes, node_id, &NodeInfo::node_id);
@@ -163,6 +164,10 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
 
 Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_replica(NodeId node_id, const ReadRequest& request) {
   if (local_ != nullptr && node_id == context_.membership.get_node_id()) return local_->open_reader(request);
+  // In a large cluster the list can be tens of seconds old, and lack a node that has just joined.
+  if (find_node(*context_.membership.get_nodes(), node_id) == nullptr) {
+    FTA_TRY(context_.membership.refresh_nodes(kRefreshTimeoutS));
+  }
   const auto nodes = context_.membership.get_nodes();
   const NodeInfo* node = find_node(*nodes, node_id);
   if (node == nullptr) return make_error(ErrorCode::unavailable, "buffer node {} is not known yet", node_id);

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "common/clock.h"
 #include "common/fault_point.h"
 #include "common/random.h"
@@ -89,7 +91,10 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   Membership* membership = self.get();
   self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->send_heartbeat(); }));
   self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->save_position(); }));
-  self->threads_.push_back(run_periodically(list_interval_s, [=](const auto&) {
+  self->threads_.push_back(run_periodically(0, [=](const std::stop_token& stop) {
+    // Random, or the nodes that started together would all read the list at the same moments.
+    std::random_device random;
+    if (!sleep_for(std::uniform_real_distribution(0.5, 1.5)(random) * list_interval_s, stop)) return;
     FTA_FAULT_POINT("membership.before_refresh");
     if (const Status status = membership->refresh_nodes(wait_s); !status)
       spdlog::warn("keeping the old node list: {}", status.error().message);

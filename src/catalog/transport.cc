@@ -9,9 +9,7 @@
 namespace fta::catalog {
 namespace {
 
-// A member that does not answer a connection attempt or a control call in this time is passed over. Other calls wait
-// for as long as their member is believed to be the primary.
-constexpr double kProbeTimeoutS = 2;
+constexpr double kMinProbeTimeoutS = 2;
 constexpr double kMaxRetryDelayS = 0.1;
 
 }  // namespace
@@ -28,6 +26,7 @@ Result<json::value> unwrap_response(json::value response) {
 Transport::Transport(const ClusterConfig& config, CatalogOptions options)
     : config_(config),
       options_(std::move(options)),
+      probe_timeout_s_(std::max(kMinProbeTimeoutS, config.settings.lease_timeout_s / 3)),
       position_(options_.seen_position),
       search_limiter_(std::ssize(config.nodes), config.settings.lease_timeout_s) {
   for (const NodeConfig& node : config.nodes) {
@@ -70,7 +69,7 @@ Result<json::array> Transport::execute_with_retries(const std::string& function,
 Result<json::array> Transport::attempt_batch(const std::string& function, Lane lane, const std::string& requests,
                                              double deadline_s) {
   PooledConnection pooled = FTA_TRY(acquire_connection(lane, deadline_s));
-  if (lane == Lane::control) deadline_s = std::min(deadline_s, get_monotonic_s() + kProbeTimeoutS);
+  if (lane == Lane::control) deadline_s = std::min(deadline_s, get_monotonic_s() + probe_timeout_s_);
   Result<json::array> responses = execute_batch(*pooled.connection, function, requests, [&] {
     return is_shut_down_ || pooled.member_index != primary_index_ || get_monotonic_s() > deadline_s;
   });
@@ -112,7 +111,7 @@ Result<json::array> Transport::execute_batch(Connection& connection, const std::
 
 Status Transport::execute_utility_statement(const std::string& sql, const std::stop_token& stop) {
   // The control lane does not count against catalog_connections, and the statement can take minutes.
-  PooledConnection pooled = FTA_TRY(acquire_connection(Lane::control, get_monotonic_s() + kProbeTimeoutS));
+  PooledConnection pooled = FTA_TRY(acquire_connection(Lane::control, get_monotonic_s() + probe_timeout_s_));
   const Result<std::string> outcome = pooled.connection->execute_sql(
       sql, {}, [&] { return is_shut_down_ || stop.stop_requested() || pooled.member_index != primary_index_; });
   release_connection(Lane::control, std::move(pooled));
@@ -132,9 +131,11 @@ Result<Transport::PooledConnection> Transport::acquire_connection(Lane lane, dou
     if (!is_admitted) return make_error(ErrorCode::unavailable, "all {} connections are busy", limit);
     active_count_ += static_cast<int>(lane != Lane::control);
     bulk_count_ += static_cast<int>(lane == Lane::bulk);
-    if (!idle_connections_.empty()) {
-      PooledConnection pooled = std::move(idle_connections_.back());
-      idle_connections_.pop_back();
+    const auto idle = std::ranges::find(idle_connections_.rbegin(), idle_connections_.rend(), lane == Lane::control,
+                                        &PooledConnection::is_control);
+    if (idle != idle_connections_.rend()) {
+      PooledConnection pooled = std::move(*idle);
+      idle_connections_.erase(std::next(idle).base());
       return pooled;
     }
   }
@@ -156,6 +157,7 @@ void Transport::release_connection(Lane lane, PooledConnection pooled) {
   active_count_ -= static_cast<int>(lane != Lane::control);
   bulk_count_ -= static_cast<int>(lane == Lane::bulk);
   if (pooled.connection && pooled.connection->is_reusable() && pooled.member_index == primary_index_) {
+    pooled.is_control = lane == Lane::control;
     idle_connections_.push_back(std::move(pooled));
   }
   released_.notify_all();
@@ -166,7 +168,7 @@ Result<Transport::PooledConnection> Transport::open_connection(double deadline_s
   const size_t first_index = candidate_index_;
   for (size_t offset = 0; offset < members_.size(); ++offset) {
     const size_t member_index = (first_index + offset) % members_.size();
-    const double probe_deadline_s = std::min(deadline_s, get_monotonic_s() + kProbeTimeoutS);
+    const double probe_deadline_s = std::min(deadline_s, get_monotonic_s() + probe_timeout_s_);
     auto connection =
         Connection::open(members_[member_index], [&] { return is_shut_down_ || get_monotonic_s() > probe_deadline_s; });
     const Status status =
@@ -192,7 +194,7 @@ Status Transport::check_member(Connection& connection, double deadline_s, size_t
   }
   const json::array requests{json::object{
       {"cluster_id", config_.cluster_id}, {"node_name", options_.node_name}, {"position", to_json(get_position())}}};
-  deadline_s = std::min(deadline_s, get_monotonic_s() + kProbeTimeoutS);
+  deadline_s = std::min(deadline_s, get_monotonic_s() + probe_timeout_s_);
   json::array responses = FTA_TRY(execute_batch(connection, "check_catalog", json::serialize(requests),
                                                 [&] { return is_shut_down_ || get_monotonic_s() > deadline_s; }));
   FTA_TRY(unwrap_response(std::move(responses.front())));

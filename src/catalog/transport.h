@@ -35,6 +35,8 @@ class Transport {
   struct PooledConnection {
     std::unique_ptr<Connection> connection;
     size_t member_index = 0;
+    // Each backend plans every statement that it runs. Those of the control lane run only that lane's few.
+    bool is_control = false;
   };
 
   Result<json::array> attempt_batch(const std::string& function, Lane lane, const std::string& requests,
@@ -49,6 +51,10 @@ class Transport {
 
   const ClusterConfig config_;
   const CatalogOptions options_;
+  // A member that does not answer a connection attempt or a control call in this time is passed over. Other calls wait
+  // for as long as their member is believed to be the primary. It is as long as the lease allows, because passing over
+  // a primary that is only busy replaces all connections, which adds to its load.
+  const double probe_timeout_s_;
   std::vector<std::map<std::string, std::string>> members_;  // Connection parameters.
   std::atomic<bool> is_shut_down_ = false;
   std::atomic<bool> is_migrated_ = false;

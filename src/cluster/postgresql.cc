@@ -68,9 +68,9 @@ Result<WalState> query_wal_state(const Members& members, const NodeConfig& node,
 
 std::map<std::string, std::string> make_server_parameters(const Members& members) {
   const Settings& settings = members.get_settings();
+  const int64_t process_count = settings.buffer_nodes + settings.tape_servers + settings.schedulers;
   // Each process also has control connections, and leaves backends behind when it abandons a call.
-  const int64_t connection_count =
-      int64_t{settings.buffer_nodes + settings.tape_servers + settings.schedulers} * (settings.catalog_connections + 4);
+  const int64_t connection_count = process_count * (settings.catalog_connections + 4);
   std::map<std::string, std::string> parameters = {
       {"max_connections", std::to_string(connection_count + kToolConnectionCount)},
       {"shared_buffers", format_megabytes(settings.catalog_shared_buffers_bytes)},
@@ -87,7 +87,8 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       {"wal_sender_timeout", "15s"},
       {"wal_receiver_timeout", "15s"},
       {"deadlock_timeout", "100ms"},
-      {"autovacuum_naptime", "2s"},
+      // After a vacuum or an ANALYZE, every backend plans its statements on that table again (journal/scale-out.md).
+      {"autovacuum_naptime", fmt::format("{}s", std::clamp<int64_t>(process_count / 8, 2, 60))},
       {"autovacuum_max_workers", "12"},
       // Vacuum does not wait for the standby, so commits queue behind its WAL. This is 80 MB/s of dirtied pages.
       {"autovacuum_vacuum_cost_limit", "400"},
