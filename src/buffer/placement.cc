@@ -16,6 +16,9 @@ int64_t get_available_bytes(const NodeInfo& node, SpaceClass space_class) {
   return space_class == SpaceClass::recall ? node.buffer.recall_available_bytes : node.buffer.repack_available_bytes;
 }
 
+// The constant damps the noise of small counts.
+double get_load(const NodeInfo& node) { return 4.0 + node.buffer.active_stream_count; }
+
 // Nodes that are down count too. One that has not reported yet has an unknown capacity.
 Status check_capacity(std::span<const NodeInfo> nodes, const PlacementRequest& request) {
   std::set<std::string> domains;
@@ -52,7 +55,7 @@ std::vector<const NodeInfo*> rank_nodes(std::span<const NodeInfo> nodes, const P
         is_local ? request.local_available_bytes : get_available_bytes(node, request.space_class);
     const bool is_preferred = is_local && available_bytes >= max_available_bytes / 2;
     const int tier = available_bytes < request.size ? 2 : is_preferred ? 0 : 1;
-    const double weight = (1.0 + available_bytes) / (4.0 + node.buffer.active_stream_count);
+    const double weight = (1.0 + available_bytes) / get_load(node);
     candidates.emplace_back(tier, std::exponential_distribution(weight)(random), &node);
   }
   std::sort(candidates.begin(), candidates.end());
@@ -60,6 +63,11 @@ std::vector<const NodeInfo*> rank_nodes(std::span<const NodeInfo> nodes, const P
   ranking.reserve(candidates.size());
   for (const auto& candidate : candidates) ranking.push_back(std::get<2>(candidate));
   return ranking;
+}
+
+double draw_read_cost(const NodeInfo& node, std::mt19937_64& random) {
+  const double load = get_load(node);
+  return std::exponential_distribution(1 / (load * load * load))(random);
 }
 
 Status place_replicas(std::span<const NodeInfo> nodes, PlacementRequest request,

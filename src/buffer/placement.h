@@ -1,4 +1,4 @@
-// Chooses the nodes for new replicas. No I/O of its own.
+// Chooses the nodes for new replicas and for reads. No I/O of its own.
 #pragma once
 
 #include <functional>
@@ -28,6 +28,10 @@ inline bool accepts_replicas(const catalog::NodeInfo& node) {
 // space at random, weighted by available bytes per active stream, then the rest, whose reports may be out of date.
 std::vector<const catalog::NodeInfo*> rank_nodes(std::span<const catalog::NodeInfo> nodes,
                                                  const PlacementRequest& request, std::mt19937_64& random);
+
+// A reader takes the replica whose node draws the lowest cost. Streams accumulate on a slow node, which then wins
+// rarely.
+double draw_read_cost(const catalog::NodeInfo& node, std::mt19937_64& random);
 
 // Calls `reserve` on nodes in distinct failure domains until it has succeeded replica_count times. Errors: too_large if
 // too few nodes could ever hold the file, else buffer_full if space is what is missing, else too_few_nodes.

@@ -39,6 +39,18 @@ TEST(Placement, AsksNodesWhoseReportIsOutOfDate) {
   EXPECT_TRUE(place_upload({make_node(1, "a", 0), make_node(2, "b", 0)}, 10));
 }
 
+TEST(Placement, ReadsMostlyFromTheNodeWithFewerStreams) {
+  const NodeInfo idle_node = make_node(1, "a", 0);
+  NodeInfo busy_node = make_node(2, "b", 0);
+  busy_node.buffer.active_stream_count = 4;
+  std::mt19937_64 random(std::random_device{}());
+  int busy_count = 0;
+  for (int index = 0; index < 9000; ++index) {
+    if (draw_read_cost(busy_node, random) < draw_read_cost(idle_node, random)) ++busy_count;
+  }
+  EXPECT_NEAR(busy_count, 1000, 250);
+}
+
 TEST(Placement, NamesTheCauseOfARefusal) {
   std::vector nodes = {make_node(1, "a", 500), make_node(2, "b", 500)};
   EXPECT_EQ(place_upload(nodes, 1001).error().code, ErrorCode::too_large);

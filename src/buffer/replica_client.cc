@@ -106,22 +106,21 @@ Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_reader(const FileReco
                                                                   int64_t offset, int64_t length) {
   FTA_CHECK(offset >= 0 && length >= 0 && length <= file.size - offset);
   const auto nodes = context_.membership.get_nodes();
-  // The local replica, then one in this failure domain. Rotating by reader spreads the load of the others.
-  std::vector<ReplicaLocation> ranking = replicas;
-  const auto rotation = static_cast<size_t>(file.file_id.value + context_.membership.get_node_id().value);
-  if (!ranking.empty()) std::rotate(ranking.begin(), ranking.begin() + rotation % ranking.size(), ranking.end());
-  std::vector<std::pair<int, ReplicaLocation>> costs;
-  for (const ReplicaLocation& replica : ranking) {
+  // The local replica, then one in this failure domain. Among equals, a busy node is less likely to be first.
+  thread_local std::mt19937_64 random(std::random_device{}());
+  std::vector<std::tuple<int, double, const ReplicaLocation*>> costs;
+  for (const ReplicaLocation& replica : replicas) {
     const NodeInfo* node = find_node(*nodes, replica.node_id);
-    const int cost = replica.node_id == context_.membership.get_node_id()   ? 0
+    const int tier = replica.node_id == context_.membership.get_node_id()   ? 0
                      : node == nullptr || !is_reachable(*node)              ? 3
                      : node->failure_domain == context_.node.failure_domain ? 1
                                                                             : 2;
-    costs.emplace_back(cost, replica);
+    costs.emplace_back(tier, node == nullptr ? 0 : draw_read_cost(*node, random), &replica);
   }
-  std::stable_sort(costs.begin(), costs.end(),
-                   [](const auto& left, const auto& right) { return left.first < right.first; });
-  std::ranges::transform(costs, ranking.begin(), [](const auto& pair) { return pair.second; });
+  std::sort(costs.begin(), costs.end());
+  std::vector<ReplicaLocation> ranking;
+  ranking.reserve(costs.size());
+  for (const auto& cost : costs) ranking.push_back(*std::get<2>(cost));
 
   auto reader =
       std::make_unique<FailoverReader>(ReadRequest{.file = file, .offset = offset, .length = length},
