@@ -158,16 +158,11 @@ Status visit_recorded_replicas(node::NodeContext& context,
 
 Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local) {
   FTA_TRY(local.store.initialize_directory());
-  while (true) {
-    Status status = load_table(context, local).and_then([&] {
-      return visit_recorded_replicas(
-          context, [&](const auto& records) { return report_missing_replicas(context, local, records); });
-    });
-    if (status) break;
-    if (status.error().code != ErrorCode::unavailable) return status;
-    spdlog::warn("retrying the inventory after: {}", status.error().message);
-    sleep_for(0.1);
-  }
+  FTA_TRY(catalog::retry_while_unavailable([&]() -> Status {
+    FTA_TRY(load_table(context, local));
+    return visit_recorded_replicas(
+        context, [&](const auto& records) { return report_missing_replicas(context, local, records); });
+  }));
   FTA_FAULT_POINT("inventory.before_ready");
   FTA_TRY(call_until_decided(context, catalog::MarkNodeReady{context.membership.get_incarnation()}));
   spdlog::info("the inventory of {} replicas is reconciled", local.table.get_replica_count());

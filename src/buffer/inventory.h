@@ -2,6 +2,7 @@
 #pragma once
 
 #include "buffer/local_replicas.h"
+#include "catalog/retry.h"
 #include "common/audit.h"
 #include "node/context.h"
 
@@ -19,13 +20,10 @@ Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local);
 // does not record. Safe while the node serves.
 Result<AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep);
 
-// Repeats `operation` until its outcome is known, or `stop` is requested.
+// Repeats `operation` until its outcome is known.
 template <class Operation>
-auto call_until_decided(node::NodeContext& context, const Operation& operation, const std::stop_token& stop = {}) {
-  while (true) {
-    auto result = context.get_catalog().call(operation);
-    if (result || result.error().code != ErrorCode::unavailable || !sleep_for(0.1, stop)) return result;
-  }
+auto call_until_decided(node::NodeContext& context, const Operation& operation) {
+  return catalog::retry_while_unavailable([&] { return context.get_catalog().call(operation); });
 }
 
 }  // namespace fta::buffer

@@ -4,6 +4,10 @@
 #include <poll.h>
 
 #include <boost/algorithm/string/trim.hpp>
+#include <iomanip>
+#include <sstream>
+
+#include "common/clock.h"
 
 namespace fta::catalog {
 namespace {
@@ -29,6 +33,16 @@ bool has_lost_schema(const std::string& sql_state, const std::string& message) {
 }
 
 }  // namespace
+
+AbandonCheck make_deadline_check(double timeout_s) {
+  return [deadline_s = get_monotonic_s() + timeout_s] { return get_monotonic_s() > deadline_s; };
+}
+
+std::string format_connection_string(const std::map<std::string, std::string>& parameters) {
+  std::ostringstream text;
+  for (const auto& [keyword, value] : parameters) text << keyword << '=' << std::quoted(value, '\'') << ' ';
+  return text.str();
+}
 
 std::map<std::string, std::string> make_connection_parameters(const Settings& settings, const NodeConfig& member) {
   return {{"host", member.host},

@@ -16,6 +16,12 @@ namespace fta::catalog {
 // Polled several times a second during a wait.
 using AbandonCheck = std::function<bool()>;
 
+// Abandons the wait `timeout_s` from now.
+AbandonCheck make_deadline_check(double timeout_s);
+
+// Returns libpq's keywords as one connection string, with each value quoted.
+std::string format_connection_string(const std::map<std::string, std::string>& parameters);
+
 // Returns libpq's keywords for the address of `member` and the transport to it, without credentials.
 std::map<std::string, std::string> make_connection_parameters(const Settings& settings, const NodeConfig& member);
 

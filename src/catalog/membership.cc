@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "catalog/retry.h"
 #include "common/clock.h"
 #include "common/fault_point.h"
 #include "common/random.h"
@@ -47,16 +48,6 @@ Result<CatalogPosition> read_position(const std::filesystem::path& path, const C
   return state->position;
 }
 
-// Repeats `call` for as long as the catalog is unavailable.
-template <class Function>
-auto wait_for_catalog(Function call) {
-  while (true) {
-    auto result = call();
-    if (result || result.error().code != ErrorCode::unavailable) return result;
-    spdlog::warn("waiting to join the cluster: {}", result.error().message);
-  }
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config, const NodeConfig& node) {
@@ -75,10 +66,10 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
 
   const RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain,
                              generate_random_id()};
-  self->registration_ = FTA_TRY(wait_for_catalog([&] { return self->catalog_->call(request); }));
+  self->registration_ = FTA_TRY(retry_while_unavailable([&] { return self->catalog_->call(request); }));
   self->ids_ = std::make_unique<IdGenerator>(self->get_incarnation());
   const double wait_s = config.settings.catalog_wait_s;
-  FTA_TRY(wait_for_catalog([&] { return self->refresh_nodes(wait_s); }));
+  FTA_TRY(retry_while_unavailable([&] { return self->refresh_nodes(wait_s); }));
   self->save_position();
   spdlog::info("joined cluster {} with node_id={} incarnation={}", config.cluster_id, self->get_node_id(),
                self->get_incarnation());

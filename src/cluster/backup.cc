@@ -50,12 +50,10 @@ class BackupNode {
   std::string get_program(const char* name) const { return fs::path(config_.settings.postgresql_bin_directory) / name; }
 
   std::vector<std::string> make_command(const char* program, std::vector<std::string> arguments) const {
-    std::string parameters = "user=postgres connect_timeout=5";
-    for (const auto& [name, value] : catalog::make_connection_parameters(config_.settings, *primary_)) {
-      parameters += fmt::format(" {}='{}'", name,
-                                boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "\\'"));
-    }
-    arguments.insert(arguments.begin(), {get_program(program), "--no-password", "--dbname", parameters});
+    auto parameters = catalog::make_connection_parameters(config_.settings, *primary_);
+    parameters.insert({{"user", "postgres"}, {"connect_timeout", "5"}});
+    arguments.insert(arguments.begin(), {get_program(program), "--no-password", "--dbname",
+                                         catalog::format_connection_string(parameters)});
     return arguments;
   }
 
@@ -75,10 +73,8 @@ class BackupNode {
         "SELECT pg_create_physical_replication_slot('{0}') WHERE '{0}' NOT IN (SELECT slot_name FROM "
         "pg_replication_slots)",
         slot_name);
-    const double deadline_s = get_monotonic_s() + kCatalogTimeoutS;
-    FTA_TRY(FTA_TRY(connect_as_superuser(members_, *primary_))->execute_sql(sql, {}, [&] {
-      return get_monotonic_s() > deadline_s;
-    }));
+    const auto connection = FTA_TRY(connect_as_superuser(members_, *primary_));
+    FTA_TRY(connection->execute_sql(sql, {}, catalog::make_deadline_check(kCatalogTimeoutS)));
     stream_pid_ = FTA_TRY(start_child(make_command(
         "pg_receivewal", {"--synchronous", "--no-loop", "--slot", slot_name, "--directory", chain_ / "wal"})));
     stream_started_at_s_ = get_monotonic_s();

@@ -5,7 +5,6 @@
 #include "buffer/replica_store.h"
 #include "cluster/host.h"
 #include "cluster/postgresql.h"
-#include "common/clock.h"
 #include "common/random.h"
 #include "tape/cartridge_files.h"
 
@@ -32,16 +31,14 @@ Result<std::unique_ptr<catalog::Connection>> connect_to_primary(const ClusterCon
     if (!state.is_primary) continue;
     auto parameters = catalog::make_connection_parameters(config.settings, *members.find_node(name));
     parameters.insert({{"dbname", "fta"}, {"user", "fta"}, {"password", config.catalog_password}});
-    const double deadline_s = get_monotonic_s() + kQueryTimeoutS;
-    return catalog::Connection::open(parameters, [=] { return get_monotonic_s() > deadline_s; });
+    return catalog::Connection::open(parameters, catalog::make_deadline_check(kQueryTimeoutS));
   }
   return make_error(ErrorCode::unavailable, "the catalog has no primary; run `fta cluster up --catalog-only` first");
 }
 
 Result<std::string> run_query(catalog::Connection& connection, const std::string& sql,
                               const std::vector<const char*>& parameters = {}) {
-  const double deadline_s = get_monotonic_s() + kQueryTimeoutS;
-  return connection.execute_sql(sql, parameters, [=] { return get_monotonic_s() > deadline_s; });
+  return connection.execute_sql(sql, parameters, catalog::make_deadline_check(kQueryTimeoutS));
 }
 
 // Makes one machine's storage agree with an older catalog.

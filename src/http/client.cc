@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "common/clock.h"
+#include "common/config.h"
 #include "http/connection.h"
 
 namespace fta::http {
@@ -169,9 +170,9 @@ class PooledStream final : public Stream {
     if (!connection_) connection_ = FTA_TRY(pool_->create_connection(url_, timeout_s_, stop_));
     connection_->get_socket().set_timeout(timeout_s_);
     connection_->get_socket().set_stop_token(stop_);
-    const std::string host = url_.host.find(':') == std::string::npos ? url_.host : "[" + url_.host + "]";
-    std::string start = fmt::format("{} {} HTTP/1.1\r\nHost: {}:{}\r\n{}", method_, url_.target, host, url_.port,
-                                    is_continue_pending_ ? "Expect: 100-continue\r\n" : "");
+    std::string start =
+        fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n{}", method_, url_.target, format_address(url_.host, url_.port),
+                    is_continue_pending_ ? "Expect: 100-continue\r\n" : "");
     std::optional<int64_t> length = upload_ ? upload_->content_length : std::ssize(body_);
     const Framing framing = length ? Framing::content_length : Framing::chunked;
     if (length == 0 && (method_ == "GET" || method_ == "HEAD")) length.reset();

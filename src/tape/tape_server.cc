@@ -4,6 +4,7 @@
 #include <prometheus/gauge.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/retry.h"
 #include "node/poll_interval.h"
 #include "tape/drive_worker.h"
 #include "tape/library_audit.h"
@@ -14,16 +15,6 @@ namespace {
 
 constexpr double kSyncIntervalS = 0.05;
 constexpr double kMinSyncIntervalS = 0.005;  // Lets the changes of many drives share a call.
-
-template <class Function>
-auto retry_while_unavailable(Function function) {
-  while (true) {
-    auto result = function();
-    if (result || result.error().code != ErrorCode::unavailable) return result;
-    spdlog::warn("waiting for the catalog: {}", result.error().message);
-    sleep_for(kSyncIntervalS);
-  }
-}
 
 std::string get_drive_name(const NodeConfig& node, int index) { return fmt::format("{}-drive-{}", node.name, index); }
 
@@ -155,8 +146,9 @@ Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context
   for (int index = 0; index < context.node.drive_count; ++index) {
     request.drive_names.push_back(get_drive_name(context.node, index));
   }
-  const auto registration = FTA_TRY(retry_while_unavailable([&] { return context.get_catalog().call(request); }));
-  FTA_TRY(retry_while_unavailable([&] { return scan_library(context, *library); }));
+  const auto registration =
+      FTA_TRY(catalog::retry_while_unavailable([&] { return context.get_catalog().call(request); }));
+  FTA_TRY(catalog::retry_while_unavailable([&] { return scan_library(context, *library); }));
   context.add_json_route<AuditRequest>(
       kAuditPath, auth::Permission::internal,
       [&context, library](const AuditRequest& audit) { return audit_library(context, *library, audit.is_deep); });
