@@ -6,15 +6,12 @@
 
 #include "bench/content.h"
 #include "bench/plain_transfer.h"
-#include "bench/report.h"
 #include "common/clock.h"
 
 namespace fta::bench {
 namespace {
 
 using catalog::Locality;
-
-constexpr size_t kMaxReportedErrorCount = 20;
 
 struct StreamFile {
   int64_t index = 0;
@@ -39,16 +36,12 @@ class StreamLoad {
   StreamLoad(const StreamOptions& options, const std::stop_token& stop)
       : options_(options), client_(options.client), call_options_{.stop = stop} {
     call_options_.on_attempt_error = [this](const Error& error, int) {
-      const std::scoped_lock lock(mutex_);
-      if (error.is_retryable()) ++report_.retry_counts[std::string(get_name(error.code))];
+      recorder_.count_retry(error);
       return true;
     };
   }
 
   StreamReport run_load() {
-    sleep_for(std::max(0.0, options_.start_unix_s - get_unix_time_s()), call_options_.stop);
-    report_.start_unix_s = get_unix_time_s();
-    start_s_ = get_monotonic_s();
     for (; next_index_ < options_.existing_count; ++next_index_) archived_.push_back(describe_file(next_index_));
     writer_count_ = options_.put_stream_count;
     {
@@ -64,17 +57,11 @@ class StreamLoad {
       if (options_.waits_for_archive || options_.keep_bytes || options_.recall_bytes_per_s > 0) follow_files();
       for (int index = 0; index < options_.put_stream_count; ++index) threads[index].join();
     }
-    report_.elapsed_s = get_elapsed_s();
-    for (auto& [name, operation] : report_.operations) {
-      operation.latency_p50_s = compute_percentile(operation.latencies_s, 50);
-      operation.latency_p99_s = compute_percentile(operation.latencies_s, 99);
-      operation.latency_max_s = compute_percentile(operation.latencies_s, 100);
-    }
-    return report_;
+    return recorder_.finish_report();
   }
 
  private:
-  double get_elapsed_s() const { return get_monotonic_s() - start_s_; }
+  double get_elapsed_s() const { return recorder_.get_elapsed_s(); }
   bool is_running() const { return get_elapsed_s() < options_.duration_s && !call_options_.stop.stop_requested(); }
 
   StreamFile describe_file(int64_t index) const {
@@ -84,33 +71,6 @@ class StreamLoad {
       file.content.size += std::mt19937_64(file.content.seed)() % (options_.max_file_bytes - options_.file_bytes);
     }
     return file;
-  }
-
-  void count_bytes(const std::string& kind, int64_t byte_count) {
-    const auto second = static_cast<size_t>(get_elapsed_s());
-    const std::scoped_lock lock(mutex_);
-    std::vector<int64_t>& timeline = report_.operations[kind].bytes_by_second;
-    timeline.resize(std::max(timeline.size(), second + 1));
-    timeline[second] += byte_count;
-  }
-
-  void count_operation(const std::string& kind, const StreamFile& file, double start_s) {
-    if (kind != "put" && kind != "get") count_bytes(kind, file.content.size);
-    const std::scoped_lock lock(mutex_);
-    OperationReport& operation = report_.operations[kind];
-    ++operation.count;
-    operation.bytes += file.content.size;
-    operation.bytes_per_s = static_cast<double>(operation.bytes) / get_elapsed_s();
-    operation.latencies_s.push_back(get_elapsed_s() - start_s);
-  }
-
-  void count_error(std::string_view subject, const Status& status) {
-    if (status) return;
-    const std::scoped_lock lock(mutex_);
-    ++report_.error_count;
-    if (report_.errors.size() < kMaxReportedErrorCount) {
-      report_.errors.push_back(fmt::format("{}: {}", subject, status.error().message));
-    }
   }
 
   // Takes the next slot of a schedule of `bytes_per_s`. Returns false if the run ends first.
@@ -126,7 +86,7 @@ class StreamLoad {
       const StreamFile file = describe_file(next_index_++);
       if (options_.max_put_count && file.index >= options_.existing_count + *options_.max_put_count) break;
       if (!wait_for_slot(scheduled_put_bytes_, file.content.size, options_.put_bytes_per_s)) break;
-      count_error("PUT " + file.path, put_file(file));
+      recorder_.count_error("PUT " + file.path, put_file(file));
     }
     --writer_count_;
   }
@@ -135,7 +95,7 @@ class StreamLoad {
     const double start_s = get_elapsed_s();
     const client::Upload upload{file.path, file.content.size, [&](int64_t offset, std::span<char> buffer) {
                                   generate_content(file.content.seed, offset, buffer);
-                                  count_bytes("put", std::ssize(buffer));
+                                  recorder_.count_bytes("put", std::ssize(buffer));
                                   return Status();
                                 }};
     if (options_.is_plain) {
@@ -143,7 +103,7 @@ class StreamLoad {
     } else {
       FTA_TRY(client_.put_file(upload, call_options_));
     }
-    count_operation("put", file, start_s);
+    recorder_.count_operation("put", file.content.size, start_s);
     file.since_s = get_elapsed_s();
     file.is_raced = options_.race_interval > 0 && file.index % options_.race_interval == 0;
     const std::scoped_lock lock(mutex_);
@@ -159,7 +119,7 @@ class StreamLoad {
     const auto compare = [&](int64_t offset, std::string_view data) -> Status {
       if (!matcher.compare_bytes(offset, data))
         return make_error(ErrorCode::corrupt, "wrong bytes after offset {}", offset);
-      count_bytes("get", std::ssize(data));
+      recorder_.count_bytes("get", std::ssize(data));
       return offset == 0 && on_first_part ? on_first_part() : Status();
     };
     const client::Download download{.path = file.path, .sink = compare, .waits_for_disk = true};
@@ -167,7 +127,7 @@ class StreamLoad {
                              ? FTA_TRY(get_plain_file(plain_client_, options_.client.endpoints[0], download))
                              : FTA_TRY(client_.get_file(download, call_options_)).size;
     if (matcher.get_matching_seeds(size).empty()) return make_error(ErrorCode::corrupt, "received {} bytes", size);
-    count_operation("get", file, start_s);
+    recorder_.count_operation("get", file.content.size, start_s);
     return {};
   }
 
@@ -175,7 +135,7 @@ class StreamLoad {
     for (int64_t index = stream_index;; index += options_.get_stream_count) {
       const StreamFile file = describe_file(index % options_.existing_count);
       if (!wait_for_slot(scheduled_get_bytes_, file.content.size, options_.get_bytes_per_s)) return;
-      count_error("GET " + file.path, get_file(file));
+      recorder_.count_error("GET " + file.path, get_file(file));
     }
   }
 
@@ -187,9 +147,9 @@ class StreamLoad {
       const StreamFile file = std::move(readable_.front());
       readable_.pop_front();
       lock.unlock();
-      count_error("GET " + file.path, file.is_raced ? read_during_archival(file) : get_file(file));
+      recorder_.count_error("GET " + file.path, file.is_raced ? read_during_archival(file) : get_file(file));
       if (file.is_raced) continue;
-      count_error("delete " + file.path, delete_files({file}));
+      recorder_.count_error("delete " + file.path, delete_files({file}));
       recalling_bytes_ -= file.content.size;
     }
   }
@@ -209,7 +169,7 @@ class StreamLoad {
     Status status = get_file(file);
     if (status) return make_error(ErrorCode::internal, "the file was read after its delete was acknowledged");
     if (status.error().code != ErrorCode::not_found) return status;
-    count_operation("raced_delete", file, start_s);
+    recorder_.count_operation("raced_delete", file.content.size, start_s);
     return {};
   }
 
@@ -218,7 +178,7 @@ class StreamLoad {
     const double start_s = get_elapsed_s();
     const DeleteOutcome outcome = FTA_TRY(client_.delete_files(list_paths(files), call_options_));
     if (!outcome.not_found.empty()) return make_error(ErrorCode::corrupt, "{} is missing", outcome.not_found[0]);
-    for (const StreamFile& file : files) count_operation("delete", file, start_s);
+    for (const StreamFile& file : files) recorder_.count_operation("delete", file.content.size, start_s);
     return {};
   }
 
@@ -236,7 +196,7 @@ class StreamLoad {
         status = make_error(ErrorCode::timeout, "{} files are still archiving, {} evicting and {} staging",
                             archiving_.size(), evicting_.size(), staging_.size());
       }
-      count_error("follow files", status);
+      recorder_.count_error("follow files", status);
       is_finished = !status || (is_input_complete && awaited_count == 0);
     }
   }
@@ -259,11 +219,11 @@ class StreamLoad {
 
   Status advance_files() {
     for (StreamFile& file : FTA_TRY(take_files(archiving_, {Locality::tape, Locality::disk_and_tape}))) {
-      count_operation("archive", file, file.since_s);
+      recorder_.count_operation("archive", file.content.size, file.since_s);
       archived_.push_back(std::move(file));
     }
     for (StreamFile& file : FTA_TRY(take_files(staging_, {Locality::disk_and_tape}))) {
-      count_operation("recall", file, file.since_s);
+      recorder_.count_operation("recall", file.content.size, file.since_s);
       const std::scoped_lock lock(mutex_);
       readable_.push_back(std::move(file));
       file_readable_.notify_one();
@@ -300,7 +260,7 @@ class StreamLoad {
   client::Client client_;
   const http::Client plain_client_;
   client::CallOptions call_options_;
-  double start_s_ = 0;
+  StreamRecorder recorder_;
   std::atomic<int64_t> next_index_ = 0;
   std::atomic<int64_t> scheduled_put_bytes_ = 0;
   std::atomic<int64_t> scheduled_get_bytes_ = 0;
@@ -318,7 +278,6 @@ class StreamLoad {
   std::condition_variable_any file_readable_;
   FileList stored_;
   FileList readable_;
-  StreamReport report_;
 };
 
 }  // namespace
@@ -339,6 +298,7 @@ Result<StreamReport> run_stream_load(StreamOptions options, const std::stop_toke
   if (!has_read_queue && options.get_stream_count > 0 && (options.existing_count <= 0 || options.keep_bytes)) {
     return reject("without recalls or races, --get-streams needs --existing-count and excludes --keep-bytes");
   }
+  sleep_for(std::max(0.0, options.start_unix_s - get_unix_time_s()), stop);
   return StreamLoad(options, stop).run_load();
 }
 

@@ -2,10 +2,10 @@
 // report.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <stop_token>
 
+#include "bench/stream_recorder.h"
 #include "client/client.h"
 
 namespace CLI {
@@ -38,29 +38,6 @@ struct StreamOptions {
   std::optional<int64_t> keep_bytes;  // Archived files beyond this total are deleted, oldest first.
   int race_interval = 0;              // Every file whose index is a multiple is read or deleted while it is archived.
   bool waits_for_archive = false;
-};
-
-struct OperationReport {
-  int64_t count = 0;
-  int64_t bytes = 0;
-  double bytes_per_s = 0;  // Until the last operation of this kind ended.
-  double latency_p50_s = 0;
-  double latency_p99_s = 0;
-  double latency_max_s = 0;
-  std::vector<double> latencies_s;
-  std::vector<int64_t> bytes_by_second;  // From start_unix_s. A PUT or GET counts as its bytes move, retries included.
-  FTA_FIELDS(OperationReport, count, bytes, bytes_per_s, latency_p50_s, latency_p99_s, latency_max_s, latencies_s,
-             bytes_by_second)
-};
-
-struct StreamReport {
-  double start_unix_s = 0;
-  double elapsed_s = 0;
-  std::map<std::string, OperationReport> operations;  // put, archive, recall, get, delete and raced_delete.
-  std::map<std::string, int64_t> retry_counts;        // Failed attempts, by error code.
-  int64_t error_count = 0;
-  std::vector<std::string> errors;  // The first few.
-  FTA_FIELDS(StreamReport, start_unix_s, elapsed_s, operations, retry_counts, error_count, errors)
 };
 
 CLI::App* add_stream_command(CLI::App& app, StreamOptions& options);

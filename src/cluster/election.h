@@ -1,4 +1,5 @@
-// One catalog member's part in choosing the primary: it gathers the facts for check_promotion, and acts on the result.
+// One catalog member's part in choosing the primary: it gathers the reports for check_promotion, and acts on the
+// result.
 #pragma once
 
 #include <atomic>

@@ -9,7 +9,7 @@
 
 namespace fta::cluster {
 
-// Of a call to a supervisor. A silent member delays each step of a failover by this much.
+// Of a call to a supervisor. An unresponsive member delays each step of a failover by this much.
 constexpr double kCallTimeoutS = 0.7;
 
 struct EtcdState {

@@ -33,12 +33,12 @@ def renew_leader_key(etcd: Any) -> bool:
 
 
 def is_healthiest_node(ha: Any) -> bool:
-    """Makes a running primary demote itself. The original lets it take a vacant key without calling pre_promote."""
+    """Makes a running primary demote itself. The original lets it take an absent key without calling pre_promote."""
     return not ha.state_handler.is_leader() and bool(original_is_healthiest_node(ha))
 
 
 def fetch_node_status(ha: Any, member: Any) -> Any:
-    """Saves a failover the 2 s that Patroni waits for a silent former primary. The supervisor decides anyway."""
+    """Saves a failover the 2 s that Patroni waits for an unresponsive former primary. The supervisor decides anyway."""
     if ha.cluster.is_unlocked() and member.name == ha.cluster.sync.leader:
         return _MemberStatus.unknown(member)
     return original_fetch_node_status(ha, member)

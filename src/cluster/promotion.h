@@ -33,7 +33,7 @@ struct MemberReport {
   bool is_caught_up = false;    // It has caught up with a primary since it started, so its disk is not an old one.
   // If PostgreSQL has failed to open: no commit that this member confirmed is after this position.
   std::optional<WalPosition> wal_end;
-  // The last promotion to which it consented.
+  // The last promotion that it approved.
   int64_t reserved_timeline = 0;
   std::string reserved_for;
   FTA_FIELDS(MemberReport, wal, is_empty, is_caught_up, wal_end, reserved_timeline, reserved_for)
