@@ -21,11 +21,13 @@ struct MaintenanceStep {
 // expire_pins              drops pins whose lifetime has passed
 // grant_pins               completes the stage requests of files on disk that waited for pin budget
 // resume_deferred          queues deferred archive jobs again, and ends a tape's retry delay after a clock step
+// lower_future_times       keeps a backward clock step from postponing a tape's reclaim or verification
 // reassign_recalls         gives a blocked user's recall to another user who waits for the same file
 // fail_unloadable_recalls  fails the stage requests of files none of whose tapes can be loaded
 // purge_removed_nodes      drops the replicas and notices of removed nodes
 BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, reclaim_tapes, expire_pins,
-                        grant_pins, resume_deferred, reassign_recalls, fail_unloadable_recalls, purge_removed_nodes)
+                        grant_pins, resume_deferred, lower_future_times, reassign_recalls, fail_unloadable_recalls,
+                        purge_removed_nodes)
 
 // Removes old request outcomes, finished stage requests, aborted uploads and delete log entries.
 struct ExpireRecords {

@@ -25,7 +25,7 @@ constexpr Task kTasks[] = {
     {MaintenanceFunction::reclaim_tapes, 0.25, 0},      {MaintenanceFunction::expire_pins, 0.5, 1000},
     {MaintenanceFunction::resume_deferred, 0.5, 1000},  {MaintenanceFunction::grant_pins, 0.2, 200},
     {MaintenanceFunction::reassign_recalls, 0.5, 200},  {MaintenanceFunction::fail_unloadable_recalls, 2, 200},
-    {MaintenanceFunction::purge_removed_nodes, 2, 200},
+    {MaintenanceFunction::purge_removed_nodes, 2, 200}, {MaintenanceFunction::lower_future_times, 2, 1000},
 };
 
 // Repeats `step` while it finds work, and then every `interval_s`.

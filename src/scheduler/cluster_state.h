@@ -1,6 +1,7 @@
 // The leader's cache of the catalog: the policy's only input.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -81,7 +82,8 @@ class ClusterState {
   int count_usable_drives(const PoolState& pool) const;
   // The nominal rate divided by the rate that the pool's write mounts reach; at least 1.
   double get_write_slowdown(const PoolState& pool) const;
-  double get_age_s(double time_s) const { return std::max(0.0, now_s - time_s); }
+  // After a backward clock step, a job of the future counts as old. Otherwise it would wait for the size of the step.
+  double get_age_s(double time_s) const { return std::abs(now_s - time_s); }
 
   const Settings settings;
   const Tuning tuning;

@@ -88,6 +88,19 @@ def test_backward_clock_jump_ends_retry_delays(catalog):
     assert count_delays() == (0, 0)
 
 
+def test_backward_clock_jump_does_not_postpone_the_reclaim_deadline(catalog):
+    catalog.put("/deleted")
+    catalog.put("/live")
+    catalog.archive()
+    catalog.delete("/deleted")
+    catalog.maintain()
+    catalog.query("CREATE OR REPLACE FUNCTION get_time() RETURNS float8 LANGUAGE sql STABLE "
+                  "RETURN date_part('epoch', statement_timestamp()) - 3600")
+    catalog.require("lower_future_times", term=catalog.term, limit=10)
+    assert catalog.query("SELECT oldest_delete_at_s <= get_time(), verified_at_s <= get_time() FROM tapes "
+                         "WHERE dead_bytes > 0") == [(True, True)] * 2
+
+
 def test_moves_that_lengthen_a_path_leave_the_file_archivable(catalog):
     long_id, deep_id = catalog.put("/long" + ("/" + "x" * 255) * 15 + "/f"), catalog.put("/deep" + "/d" * 62 + "/f")
     for source, destination in (("/long", ("/" + "y" * 255) * 15), ("/deep", "/e/e")):
@@ -217,10 +230,10 @@ def test_removed_node_keeps_no_rows_and_can_return_with_a_last_copy(catalog):
     assert catalog.look_up("/last")["locality"] == "disk"
 
 
-@pytest.mark.parametrize("has_begun", [True, False])
-def test_tape_of_an_expired_server_is_avoided_at_first(catalog, has_begun):
+@pytest.mark.parametrize("has_begun, activity", [(True, "idle"), (False, "mount")])
+def test_tape_of_an_expired_server_is_avoided_at_first(catalog, has_begun, activity):
     catalog.mount(2, "write")
     catalog.query("UPDATE mounts SET has_begun = %s", has_begun)
-    catalog.query("UPDATE drives SET loaded_tape_id = NULL")
+    catalog.query("UPDATE drives SET loaded_tape_id = NULL, activity = %s", activity)
     catalog.require("expire_node", term=catalog.term, node_id=catalog.servers[0]["node_id"], heartbeat_count=1)
     assert catalog.query("SELECT tape_id FROM tapes WHERE retry_at_s > failed_at_s") == [(2,)]

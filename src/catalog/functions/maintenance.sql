@@ -177,6 +177,21 @@ BEGIN
   RETURN count_items(resumed_count);
 END $$;
 
+CREATE FUNCTION lower_future_times(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET enable_seqscan = on AS $$
+DECLARE
+  now_s float8 := get_time();
+  tape_count int;
+BEGIN
+  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  UPDATE tapes SET oldest_delete_at_s = CASE WHEN oldest_delete_at_s > now_s THEN now_s ELSE oldest_delete_at_s END,
+                   tail_since_s = CASE WHEN tail_since_s > now_s THEN now_s ELSE tail_since_s END,
+                   verified_at_s = least(verified_at_s, now_s)
+  WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM tapes WHERE greatest(oldest_delete_at_s, tail_since_s, verified_at_s) > now_s + 1
+                             LIMIT (request->>'limit')::int FOR UPDATE SKIP LOCKED));
+  GET DIAGNOSTICS tape_count = ROW_COUNT;
+  RETURN count_items(tape_count);
+END $$;
+
 CREATE FUNCTION expire_records(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit int := request->>'limit';

@@ -124,9 +124,10 @@ BEGIN
                        = (request->>'heartbeat_count')::bigint THEN
     UPDATE nodes SET is_alive = false WHERE node_id = node.node_id;
     -- A server that is only paused keeps its cartridges, and a load would wait for them. Other tapes get the work first.
-    tape_ids := ARRAY(SELECT tape_id FROM mounts WHERE node_id = node.node_id ORDER BY mount_id FOR UPDATE)
+    tape_ids := ARRAY(SELECT tape_id FROM mounts WHERE node_id = node.node_id
+                      AND (has_begun OR (SELECT activity = 'mount' FROM drives WHERE drive_id = mounts.drive_id)))
                 || ARRAY(SELECT loaded_tape_id FROM drives WHERE node_id = node.node_id);
-    PERFORM lock_tapes(tape_ids);
+    PERFORM lock_tapes(tape_ids || ARRAY(SELECT tape_id FROM mounts WHERE node_id = node.node_id ORDER BY mount_id FOR UPDATE));
     UPDATE tapes SET retry_at_s = greatest(retry_at_s, get_time() + 4), failed_at_s = get_time() WHERE tape_id = ANY (tape_ids);
     PERFORM revoke_node_work(node);
     PERFORM start_repair(node.node_id);
