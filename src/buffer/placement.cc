@@ -53,7 +53,8 @@ std::vector<const NodeInfo*> rank_nodes(std::span<const NodeInfo> nodes, const P
     if (is_local ? node.is_draining : !accepts_replicas(node)) continue;
     const int64_t available_bytes =
         is_local ? request.local_available_bytes : get_available_bytes(node, request.space_class);
-    const bool is_preferred = is_local && available_bytes >= max_available_bytes / 2;
+    const bool is_colocated = is_local || request.colocated_node_names.contains(node.name);
+    const bool is_preferred = is_colocated && available_bytes >= max_available_bytes / 2;
     const int tier = available_bytes < request.size ? 2 : is_preferred ? 0 : 1;
     const double weight = (1.0 + available_bytes) / get_load(node);
     candidates.emplace_back(tier, std::exponential_distribution(weight)(random), &node);

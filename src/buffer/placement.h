@@ -18,6 +18,7 @@ struct PlacementRequest {
   NodeId local_node_id;
   int64_t local_available_bytes = 0;  // Current, unlike its report.
   std::set<std::string> excluded_domains;
+  std::set<std::string> colocated_node_names;  // On the caller's machine; preferred like the local node.
 };
 
 inline bool accepts_replicas(const catalog::NodeInfo& node) {

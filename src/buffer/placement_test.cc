@@ -35,6 +35,22 @@ TEST(Placement, PrefersTheLocalNodeAndSeparatesFailureDomains) {
   EXPECT_THAT(*place_upload(nodes, 10), testing::ElementsAre(1, 3));
 }
 
+TEST(Placement, PrefersAColocatedNodeUnlessItIsMuchFuller) {
+  std::vector nodes = {make_node(1, "a", 1000), make_node(2, "b", 500)};
+  nodes[1].name = "colocated";
+  std::mt19937_64 random(std::random_device{}());
+  const auto count_first_ranks = [&] {
+    int first_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      if (rank_nodes(nodes, {.colocated_node_names = {"colocated"}}, random).front() == &nodes[1]) ++first_count;
+    }
+    return first_count;
+  };
+  EXPECT_EQ(count_first_ranks(), 100);
+  nodes[1].buffer.ingest_available_bytes = 499;
+  EXPECT_LT(count_first_ranks(), 70);
+}
+
 TEST(Placement, AsksNodesWhoseReportIsOutOfDate) {
   EXPECT_TRUE(place_upload({make_node(1, "a", 0), make_node(2, "b", 0)}, 10));
 }

@@ -134,6 +134,12 @@ Result<std::unique_ptr<ReplicaWriter>> ReplicaClient::open_writer(const FileReco
                                                                   const std::optional<std::string>& excluded_domain) {
   PlacementRequest placement{.space_class = space_class, .size = file.size};
   if (excluded_domain) placement.excluded_domains.insert(*excluded_domain);
+  for (const NodeConfig& node : context_.config.nodes) {
+    // The nodes of a local cluster share a host, but stand for separate machines.
+    if (node.host == context_.node.host && node.failure_domain == context_.node.failure_domain) {
+      placement.colocated_node_names.insert(node.name);
+    }
+  }
   auto writer = std::make_unique<PublishingWriter>(file.size);
   FTA_TRY(place_replicas(context_.membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
     const ReplicaKey key{context_.membership.get_id_generator().generate_id<ReplicaId>(), file.file_id};

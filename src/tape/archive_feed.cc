@@ -9,7 +9,6 @@
 namespace fta::tape {
 namespace {
 
-constexpr int kFetchThreadCount = 4;  // Hides the round trip per file when files are small.
 constexpr int kMaxClaimFileCount = 500;
 constexpr double kFirstRetryDelayS = 0.25;
 constexpr double kMaxRetryDelayS = 30;
@@ -17,7 +16,7 @@ constexpr double kMaxRetryDelayS = 30;
 }  // namespace
 
 ArchiveFeed::ArchiveFeed(const Mount& mount, int64_t free_bytes) : mount_(mount), free_bytes_(free_bytes) {
-  for (int index = 0; index < kFetchThreadCount; ++index) {
+  for (int index = 0; index < mount.limits.fetch_thread_count; ++index) {
     threads_.emplace_back([this](const std::stop_token& stop) { fetch_files(stop); });
   }
   threads_.emplace_back([this](const std::stop_token& stop) {

@@ -13,7 +13,8 @@ struct SessionLimits {
   int64_t command_bytes;  // Payload per drive command, in whole blocks. The time between two commands is lost.
   int64_t lead_bytes;     // How far ahead of the head jobs are claimed and buffer space is reserved.
   int64_t rate_bytes_per_s;
-  double max_bypass_s;  // How long staying with a dataset may delay an older job.
+  int fetch_thread_count;  // Hides the round trip per small file, and adds up streams that are slower than the drive.
+  double max_bypass_s;     // How long staying with a dataset may delay an older job.
   double poll_interval_s;
   double linger_s;
   double flush_age_s;
@@ -47,6 +48,7 @@ inline SessionLimits derive_session_limits(const TapeSettings& settings, int dri
           .command_bytes = std::clamp<int64_t>(buffer_bytes / kDataBlockBytes / 8, 1, 8) * kDataBlockBytes,
           .lead_bytes = std::max(rate / 2 + 1, settings.drive_read_ahead_bytes),
           .rate_bytes_per_s = rate,
+          .fetch_thread_count = settings.drive_read_ahead_bytes > 0 ? 8 : 4,
           .max_bypass_s = std::max(1.0, exchange_s),
           .poll_interval_s = std::clamp(settings.flush_s / 2, 0.02, 0.25),
           .linger_s = std::max(0.2, 2 * settings.flush_s),
