@@ -3,7 +3,7 @@
 ## Problem
 
 The lab needs 10 GB/s of ingest to two tapes and 4.2 GB/s of recalls. The test machines carry about 250 MB/s each, so
-that takes over 200 of them, and 434 processes on one catalog. The figures are in `docs/performance.md`.
+that takes over 200 of them, and over 400 processes on one catalog. The figures are in `docs/performance.md`.
 
 ## Drives that cannot be fed
 
@@ -17,8 +17,8 @@ single TCP stream of a large file. Smaller files did not help. Eight workers, 36
 | 100 MB/s | 16 MB | 349 MB/s | 8.0 s |
 
 The scheduler sizes write mounts by the nominal rate, and a drive claims one to three nominal seconds of work, which hides
-the backlog. All later runs used 100 MB/s. Measuring the drives' real rate in the scheduler is the proper fix, and is
-not done.
+the backlog. The runs up to 216 workers therefore used 100 MB/s. The scheduler and the claims now follow the observed
+rate, and 8 workers with 400 MB/s drives archive 398 MB/s beside 188 MB/s of recalls, with 5 of 16 drives idle.
 
 ## The catalog's load
 
@@ -42,13 +42,12 @@ batched within a process, which gains nothing when each of 434 processes makes a
 
 These changes and the longer timers were made together, so their separate gains are not known.
 
-## Why the large run missed
+## The first large run: 7.2 GB/s archived, 2.6 recalled
 
-Ingest held 10 GB/s, and the catalog had room. The drives moved 17 GB/s of the 24.2 needed (43 MB/s each), with 397 busy.
+On 216 workers ingest held 10 GB/s, and the catalog had room. The drives moved 17 GB/s of the 24.2 needed (43 MB/s each), with 397 busy.
 The network was at half of its mean limit, but the slowest machines were far below the mean, and a tape can be read only
 on its own machine: the recall wait was 15 s at p50 and 68 s at p99. Tapes of 3 GB caused about 1,000 mounts. The build
-also preceded the 2 MiB drive commands, without which a drive reached 48 to 67% of its rate on one machine. That is
-the likeliest cause, and is not confirmed: the run that would have shown it was lost to the defect below.
+also preceded the 2 MiB drive commands, without which a drive reached 48 to 67% of its rate on one machine.
 
 ## No failover with 434 processes
 
@@ -65,4 +64,73 @@ with 451 idle processes on 35 machines:
 | Without the limit | 66 s | No answer in 30 s |
 | With it | 6 s | 201 after 8.6 s; all 451 nodes alive afterwards |
 
-The loaded run on 216 machines has not been repeated with it.
+## Failover under load: every backend plans everything again
+
+Eight machines stood in for 216: each ran 27 buffer nodes and 27 tape servers, with files of 3 MB and drives of 4.5 MB/s.
+That gives the catalog the processes and the calls of the large run (100 PUTs and 43 recalls a second) on a 27th of
+the machines. The primary and the scheduler on its machine were killed. The election now worked, but the new primary stayed
+saturated for 44 s, and 24 live nodes lost their leases.
+
+A transaction cost 3.8 ms of CPU even before the kill. The first guess was cold backends, but only 10 connections opened
+in 14 s, and `perf` still showed the parser and the planner. With `autovacuum_naptime = 2s`, a vacuum or an `ANALYZE` of a
+queue table invalidates the cached plans every few seconds. Each of 1,200 backends serves about one call a second, spread
+over many statements, so most calls were planned anew. One trial per row; rows 2 and 3 ran with `perf` and `track_functions`:
+
+| | PostgreSQL's cores before the kill | New primary saturated for | PUT p99, worst |
+|---|---|---|---|
+| Before | 5.2 | 44 s | 28.9, 41.0 s |
+| Before, profiled | 5.3 | 30 s | 14.4, 20.5 s |
+| Naptime 45 s, profiled | 4.2 | 10 s | 13.5, 25.4 s |
+| Naptime 54 s, and the first three changes below | 3.5 | 14 s | 10.6, 16.2 s |
+
+No operation failed in any row, and the deep audits were clean. The naptime alone took `poll_replica_notices` from 17 to
+7 ms a call, and no live node expired with it. It is now an eighth of the process count, from 2 to 60 s. The separate
+gains of the other changes were not measured:
+
+- Heartbeats and node lists have connections of their own, so a third of the backends plan only two functions.
+- The probe timeout is a third of the lease if that exceeds 2 s. A busy primary that missed it lost all of a process's
+  connections, and had to fork and plan for the new ones.
+- A replica on a node that the 24 s old list lacks now refreshes the list. It had deferred 420 archive jobs in the logs
+  of a ninth of the processes.
+- The list is read at random intervals. Nodes that started together had read it in bursts: 452 calls of 43 ms in one
+  12 s profile, and 91 in another.
+
+A connection pooler would remove the cause, but a client's connection could then outlive a restore of the catalog, and
+skip the check that every new connection makes. It was rejected for that reason.
+
+## One slow machine
+
+Readers alternated between a file's two replicas, so a slow node got its full share and the drives waited for it. A
+reader now prefers a node in proportion to 1 / (4 + its streams)³. Eight workers at the lab's load per machine, one of
+them capped at 900 Mbit/s; one trial each:
+
+| Reads | Storing the 11 GB to be recalled | Archive wait p50, p99 | PUT p99 | Drives waiting for data, of 16 |
+|---|---|---|---|---|
+| Alternating | 48 s | 13.2, 33.2 s | 20.0 s | 9.0 |
+| By streams | 23 s | 9.3, 18.5 s | 11.7 s | 7.5 |
+
+## The runs on 220 workers
+
+The 8-worker rehearsal needed 183 MB/s of network per machine, and its machines had about 300. All 226 together had only
+245 (79 to 387), so the planned margin of 60% was 30%. Drives by activity, in seconds 35 to 95:
+
+| | Transferring | Waiting for data | Mount, seek, flush | Waiting for the catalog | Idle | Network, MB/s per machine |
+|---|---|---|---|---|---|---|
+| Run 1: 4 streams and 500 MB ahead | 69 | 260 | 50 | 5 | 16 | 192 |
+| Run 2: 8 streams and 700 MB, recalls to the local node | 69 | 181 | 64 | 6 | 78 | 187 |
+
+Run 1 was limited by the drives' streams: recalls queued up from 330 to 534 jobs, with a median wait of 7.7 s. The two
+changes of run 2 were made together, while the machines were held. They cut that wait to 4.6 s and freed 60 drives.
+
+They also slowed the start, which is why run 2 missed over 60 s. Its 190 GB of unarchived files are the steady state (a
+flush every 9 s, and the read-ahead), and took 50 s to build up, against 165 GB and 45 s in run 1. Until then files are
+recorded more slowly than they arrive: the drives wrote 15 GB/s at 22 s, with 150 of them idle. From 50 s to the kill the
+backlog stayed level. The kill should have come 20 s later; the machine time did not allow a third run. The recalls were
+offered at 4.45 GB/s, and their queue still grew from 140 to 300 jobs, so they have no margin.
+
+After the kills, the new primary served within 8 s and was saturated for 20 s more. No live node was expired. Neither
+were the two dead ones in the 28 s until their restart, so this run did not exercise repair after an expiry. An outage
+or a late answer of the catalog restarts every 15 s lease; the logs that would show when were not kept. The first and
+third 8-machine trials above did expire their dead nodes.
+
+The last changes to the catalog's supervisor came after these runs, and have not been run with hundreds of processes.
