@@ -30,3 +30,19 @@ tests nearest to the rule ran, so other tests may catch it too.
   other replica) or need one exact race. R7 is outside its faults by design. The targeted tests carry that load.
 - The first attempt was wrong: it paired a mutated `ftad` with an unchanged `fta`. Each installs its own SQL functions, so
   they kept replacing each other's. Build both. That accident exposed 500s during an upgrade; see [defects](defects.md).
+
+## With the checker's rule probes
+
+The checker then gained probes that aim at single rules. The same 13 changes, against seed 1 with 30 s of faults on an
+overloaded machine, once each (5ba00a2): it catches 9, where it caught 2.
+
+| Change | Violation |
+|---|---|
+| One tape copy counts as archived | `archived_without_copies` |
+| A replica is not synced; a failed disk write is ignored | `acknowledged_without_replicas`, each |
+| A block's CRC32C is not compared | `wrong_bytes` |
+| A lookup by file id does not check that the file is live (wider than above: no check at all) | `read_after_delete` |
+| The purge orders no unlink | `unlink_late`, `orphan_on_disk`, 3 more |
+| An unarchived replica is evictable | `lost_file`, 5 more |
+| Both changes to R1 | `unreplicated_answer`, each |
+| A pinned replica is evictable; R6; both changes to R7 | Missed. The targeted tests above catch them |
