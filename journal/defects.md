@@ -30,6 +30,24 @@ Tests are in `tests/catalog/` unless a path is given.
 | An admitted upload gets 507 in mid-stream | Its reservation counts on evictable replicas, and a pin can win the race for them | None. P4 and P5 hold, and `docs/api.md` says so. Evicting before the admission would put a commit and an unlink before the first byte | `test_upload_whose_space_is_pinned_after_its_admission_is_refused_explicitly` in `tests/system` |
 | System tests accept an audit that could not reach a node | `check_audit` looked only at the violations | It requires `is_complete` | |
 
+## Found by reading the dependencies
+
+See [dependency-review.md](dependency-review.md). Tests are in `tests/system/test_catalog_stalls.py` unless stated.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A former primary that is promoted again acknowledges commits that no standby has, against R1 | Patroni empties `synchronous_standby_names` at a demotion. Commits wait only once the checkpointer has read the new value, and it can be busy | The included base file sets `*` | `test_former_primary_waits_for_a_standby_although_its_checkpointer_is_busy` |
+| With `client_min_messages = error`, a cancelled commit is acknowledged | Its warning was suppressed | Each connection sets the level | `test_cancelled_commit_is_not_acknowledged` |
+| A DELETE, MOVE or PUT with a false `If-Unmodified-Since` or `If` destroys the file; so does `If-None-Match` except on PUT | Only `If-Match` was refused | They get 400 | `test_delete_with_a_false_condition_keeps_the_file` in `test_http_api.py` |
+| On NFS, `fta get` can report success for a file over quota | The error comes from `close` | It is checked before the rename | None; not reproduced |
+| A copy that has confirmed commits, but is not yet consistent, counts as empty in an election | Only "not open" was checked | It counts so only after a stall | None; not reproduced |
+| A node aborts on an empty chunked body that arrives in pieces | An assertion of Beast 1.81, which every build enables | The parser gets the first five bytes together | `ServerTest.ParsesAnEmptyChunkedBodyThatArrivesByteByByte` |
+| No commit after a failover, while the other standby's clone waits for the silent former primary | A running clone or rewind had no timeout | The stall rule | `test_clone_whose_source_goes_silent_is_repeated_from_the_next_primary` |
+| No failover if a process of a standby hangs | Nothing restarted it, and a hung postmaster made its supervisor answer too late to count | The stall rule; a shorter query in the report | `test_failover_completes_although_a_process_of_each_standby_hangs` |
+| Any member that cannot start blocks the election after a restart | Its position needed a running server | It reports the end of its WAL files | `test_member_that_cannot_start_*` |
+| With one member down and one being cloned, a restart of the primary's Patroni stops the catalog | Only the synchronous standby could lead without a comparison | So can the last primary | `test_last_primary_leads_again_with_one_member_down_and_one_not_caught_up` |
+| A backward clock step deposes the primary | Patroni times its loop and its lease renewals by the wall clock | It gets a monotonic clock | `test_backward_clock_step_causes_no_failover` |
+
 ## Found on separate machines
 
 See [fault-campaign-machines.md](fault-campaign-machines.md).

@@ -237,7 +237,8 @@ Status Postgresql::start() {
   return {};
 }
 
-Status Postgresql::wait_for_recovery(const std::stop_token& stop_token) const {
+Status Postgresql::wait_for_recovery(const std::stop_token& stop_token,
+                                     const std::function<Status()>& check_progress) const {
   double deadline_s = get_monotonic_s() + kOpenTimeoutS;
   while (pid_ != 0 && !query_wal_state(members_, node_)) {
     if (!is_child_running(pid_)) return make_error(ErrorCode::corrupt, "PostgreSQL has exited during recovery");
@@ -247,7 +248,8 @@ Status Postgresql::wait_for_recovery(const std::stop_token& stop_token) const {
       stop();
       break;
     }
-    deadline_s += kOpenTimeoutS;
+    FTA_TRY(check_progress());
+    deadline_s = get_monotonic_s() + 1;
   }
   return {};
 }

@@ -46,7 +46,8 @@ class Postgresql {
   // writing WAL, which on an old disk would fork its timeline. No process of the previous server may be left.
   Status start();
   // Returns when Patroni can take over: the server accepts connections, or is stopped because it needs more WAL.
-  Status wait_for_recovery(const std::stop_token& stop) const;
+  // `check_progress` is called during a long crash recovery, and its error ends the wait.
+  Status wait_for_recovery(const std::stop_token& stop, const std::function<Status()>& check_progress) const;
   // Shuts down cleanly if that is quick.
   void stop() const;
 

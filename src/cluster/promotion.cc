@@ -42,7 +42,8 @@ Status check_promotion(const Candidacy& candidacy) {
   Status ranking;
   std::string obstacle;
   for (const auto& [name, report] : candidacy.reports) {
-    if (report.is_empty) {
+    const auto& wal_end = report.wal_end;
+    if (report.is_empty || (wal_end && std::pair(wal_end->timeline, wal_end->lsn) <= own_position)) {
       ++compared_count;
     } else if (is_settled(report, candidacy.name)) {
       const auto order = std::pair(report.wal->timeline, report.wal->lsn) <=> own_position;
@@ -51,9 +52,7 @@ Status check_promotion(const Candidacy& candidacy) {
       }
       ++compared_count;
       if (report.is_caught_up) ++caught_up_count;
-    } else if (report.wal_end && std::pair(report.wal_end->timeline, report.wal_end->lsn) <= own_position) {
-      ++compared_count;
-    } else if (report.wal_end) {
+    } else if (wal_end) {
       obstacle = fmt::format("; {} has more WAL, but its PostgreSQL cannot start", name);
     }
   }

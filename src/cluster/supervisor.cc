@@ -50,9 +50,9 @@ class Supervisor {
   Status prepare_etcd_keys();
   Status monitor_member(const std::stop_token& stop);
   Status reconcile_with_leader(const EtcdEntry& leader, const EtcdEntry& sync_entry);
-  Status follow_primary(const NodeConfig& primary, const Result<WalState>& own);
-  Status run_election(const EtcdEntry& sync_entry, const Result<WalState>& own, bool has_sync_standby);
-  Status check_progress(bool is_in_expected_state, const Result<WalState>& own, std::string_view problem);
+  Status follow_primary(const NodeConfig& primary, const std::optional<WalState>& own);
+  Status run_election(const EtcdEntry& sync_entry, const std::optional<WalState>& own, bool has_sync_standby);
+  Status check_progress(bool is_in_expected_state, const std::optional<WalState>& own, std::string_view problem);
   Result<const NodeConfig*> find_other_primary();
   bool can_discard_data(const NodeConfig& primary);
   void update_state(const std::function<void(MemberState&)>& update);
@@ -144,10 +144,12 @@ Status Supervisor::run_programs(const std::stop_token& stop) {
   if (FTA_TRY(initialize_if_all_empty())) recovery = postgresql_.start();
   if (!has_etcd) FTA_TRY(etcd_.wait_until_ready(stop));
   FTA_TRY(prepare_etcd_keys());
-  if (recovery) recovery = postgresql_.wait_for_recovery(stop);
+  if (recovery) {
+    recovery = postgresql_.wait_for_recovery(stop, [&] { return check_progress(false, {}, "crash recovery hangs"); });
+  }
   if (!recovery) {
     if (stop.stop_requested()) return recovery;
-    FTA_TRY(check_progress(false, tl::unexpected(recovery.error()), recovery.error().message));
+    FTA_TRY(check_progress(false, {}, recovery.error().message));
     // `cluster up` gives up only on a member that a rebuild has not repaired.
     if (stall_detector_.get_stall_count() < kRebuildStallCount) recovery.error().code = ErrorCode::unavailable;
     return recovery;
@@ -205,7 +207,8 @@ Status Supervisor::monitor_member(const std::stop_token& stop) {
 }
 
 Status Supervisor::reconcile_with_leader(const EtcdEntry& leader, const EtcdEntry& sync_entry) {
-  const auto own = query_wal_state(members_, node_);
+  std::optional<WalState> own;
+  if (const auto state = query_wal_state(members_, node_)) own = *state;
   if (own) election_.set_stall(Stall::none);
   if (postgresql_.is_empty() || (!own && postgresql_.needs_more_wal())) election_.set_caught_up(false);
   const bool has_sync_standby = parse_json<SyncState>(sync_entry.value).value_or(SyncState()).sync_standby.has_value();
@@ -224,7 +227,8 @@ Status Supervisor::reconcile_with_leader(const EtcdEntry& leader, const EtcdEntr
   return check_progress(own && own->is_primary, own, "it has the leader key, but is not a primary that answers");
 }
 
-Status Supervisor::run_election(const EtcdEntry& sync_entry, const Result<WalState>& own, bool has_sync_standby) {
+Status Supervisor::run_election(const EtcdEntry& sync_entry, const std::optional<WalState>& own,
+                                bool has_sync_standby) {
   if (FTA_TRY(initialize_if_all_empty())) return make_error(ErrorCode::unavailable, "the database is new");
   if (has_sync_standby && get_monotonic_s() < leader_seen_at_s_ + kSynchronousStandbyPriorityS) return {};
   const Status nomination = members_.get_nodes().size() == 1 ? Status() : election_.nominate_self(sync_entry);
@@ -235,7 +239,7 @@ Status Supervisor::run_election(const EtcdEntry& sync_entry, const Result<WalSta
 }
 
 // A standby is in its expected state whenever it has replayed what the primary had at an earlier check.
-Status Supervisor::follow_primary(const NodeConfig& primary, const Result<WalState>& own) {
+Status Supervisor::follow_primary(const NodeConfig& primary, const std::optional<WalState>& own) {
   const auto upstream = query_wal_state(members_, primary);
   if (!upstream || !upstream->is_primary) {
     return own || postgresql_.is_empty() ? Status() : check_progress(false, own, "PostgreSQL does not answer");
@@ -255,7 +259,8 @@ Status Supervisor::follow_primary(const NodeConfig& primary, const Result<WalSta
 
 // The one rule for a member that is not in its expected state and makes no progress: restart it, and if that does not
 // help, rebuild it from the primary. Fails if the member must restart.
-Status Supervisor::check_progress(bool is_in_expected_state, const Result<WalState>& own, std::string_view problem) {
+Status Supervisor::check_progress(bool is_in_expected_state, const std::optional<WalState>& own,
+                                  std::string_view problem) {
   if (is_in_expected_state) {
     stall_detector_.reset();
     update_state([](MemberState& state) { state.stall_count = 0; });

@@ -1,11 +1,13 @@
 """Catalog members that stop making progress, and properties of PostgreSQL, Patroni and etcd that they rely on."""
 
 import contextlib
+import itertools
 import os
+import random
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -93,6 +95,58 @@ def test_failover_completes_although_a_process_of_each_standby_hangs(catalog, ti
     catalog.check_recovery()
 
 
+# The log line of Patroni, PostgreSQL or the supervisor with which each step of a recovery begins.
+RECOVERY_STEPS = ["Demoting self", "database system was interrupted", "running pg_rewind", "trying to bootstrap",
+                  "starting backup recovery", "fetching timeline history", "approved the promotion",
+                  "selected new timeline"]
+
+
+def wait_for_step(catalog, step, log_lengths):
+    """Returns the member that has begun `step`, or None if this recovery does not include it."""
+    deadline_s = time.monotonic() + 2 * OBSERVATION_S
+    while time.monotonic() < deadline_s:
+        for name in MEMBERS:
+            with open(catalog.directory / f"logs/{name}.log", errors="replace") as log:
+                log.seek(log_lengths[name])
+                if step in log.read():
+                    return name
+        time.sleep(0.002)
+    return None
+
+
+def test_sigkill_in_each_step_of_a_recovery_loses_no_commit(catalog):
+    generator = random.Random(int(os.environ.get("FTA_SEED", 1)))
+    steps = itertools.cycle(generator.sample(RECOVERY_STEPS, len(RECOVERY_STEPS)))
+    with catalog.write_continuously():
+        for step in itertools.islice(steps, int(os.environ.get("FTA_FAULT_COUNT", len(RECOVERY_STEPS)))):
+            log_lengths = {name: (catalog.directory / f"logs/{name}.log").stat().st_size for name in MEMBERS}
+            former_primary = catalog.wait_for_leader("catalog")
+            with ThreadPoolExecutor() as executor:
+                arrival = executor.submit(wait_for_step, catalog, step, log_lengths)
+                if step == "trying to bootstrap":
+                    catalog.kill(former_primary)
+                    catalog.replace_disk(former_primary, "empty")
+                    catalog.start(former_primary)
+                else:
+                    catalog.pause(former_primary)
+                    wait([arrival], timeout=8)
+                    catalog.resume(former_primary)
+            name = arrival.result() or former_primary
+            time.sleep(generator.choice([0, 0.1, 0.5]) * generator.random())
+            others = [other for other in MEMBERS if other != name]
+            victims = generator.choice([[name], others, MEMBERS, [generator.choice(others)]])
+            print(f"{step}: reached by {arrival.result()}; killing {victims}")
+            catalog.kill(*victims)
+            time.sleep(generator.choice([0, 7]) * generator.random())
+            catalog.start(*victims)
+            start_s = time.monotonic()
+            catalog.insert_rows(1)
+            commit_s = time.monotonic() - start_s
+            catalog.wait_until_redundant()
+            print(f"  commit after {commit_s:.1f} s, redundant after {time.monotonic() - start_s:.1f} s")
+    catalog.check_recovery(may_demote=True)
+
+
 def test_backward_clock_step_causes_no_failover(make_cluster):
     offset_path = (directory := make_cluster().directory) / "clock-offset"
     offset_path.write_text("0")
@@ -134,13 +188,13 @@ def test_cancelled_commit_is_not_acknowledged(cluster):
 
 
 def test_members_join_an_etcd_cluster_that_has_compacted_its_log(catalog):
-    """16,000 entries are about an hour of Patroni's writes. A new member then receives a snapshot, not the log."""
+    """After 16,000 entries, a new member receives a snapshot instead of the log."""
     run_with_patroni_etcd_client(catalog, """
 from concurrent.futures import ThreadPoolExecutor
 def write_keys(client):
-    for _ in range(2000):
+    for _ in range(500):
         client.put("/test/key", "value")
-list(ThreadPoolExecutor(8).map(write_keys, [connect("test", "writer")._client for _ in range(8)]))
+list(ThreadPoolExecutor(32).map(write_keys, [connect("test", "writer")._client for _ in range(32)]))
 """)
     for name in reversed(catalog.get_roles()):
         catalog.kill(name)

@@ -1,0 +1,90 @@
+# The code against what it relies on
+
+The code was read against the sources of Patroni 3.0.2 and Boost 1.81, PostgreSQL's `syncrep.c`, etcd's issue tracker and
+the summary of the Tape REST API from which the product was built. Suspicions were then tried on the build before the fix
+(PostgreSQL 15.20, etcd 3.4.23). [defects.md](defects.md) lists the mismatches and their tests.
+
+## Found right
+
+| Subject | Checked |
+|---|---|
+| Commits | A call returns only after `ReadyForQuery`, so rows that precede the commit confirm nothing. Refusals are values and pass the barrier too. The client never cancels. A warning or a lost connection means "unknown", and is repeated under the same identity. `SET LOCAL synchronous_commit` outlives the function. No table is unlogged |
+| Visibility | A commit that waits for the standby is invisible and keeps its locks. After a cancellation or a restart it is visible, but the reader's own barrier is later in the WAL |
+| Other confirmers | Under `synchronous_standby_names = '*'`, `pg_receivewal` can confirm a commit; `wait_for_backup` then waits for a standby too |
+| libpq | Non-blocking connect, flush and consume follow the documented loop. Pipeline mode is not used |
+| Patroni | It names a synchronous standby in etcd only after that has reached the primary's flush position, and removes the name first |
+| etcd | A member that joins after an hour gets a snapshot instead of the log, which earlier versions broke with authentication (etcd issue 13134). No test had run that long; it works, and now has a test. A revision that is read just after it was replaced is not yet compacted |
+| `fsync` | No file is synced again after a failure: a replica is unlinked, and a tape's batch stays unrecorded. New names are followed by a sync of the directory, and replacements are write, sync, rename, sync |
+| `flock` | Descriptors are close-on-exec, and a tape file that is unlinked while loaded is noticed |
+| `O_DIRECT` | Buffers, offsets and lengths are multiples of 4 KiB, and the tail is buffered. Short writes continue, `fdatasync` follows, and a file system that refuses the flag gets buffered I/O |
+| Beast | Conflicting `Content-Length` and `Transfer-Encoding` are refused, and trailers are dropped. Its header limit applies per call, which the code makes up for. In 1.5 million generated messages, splitting the input changed no accepted result and failed one assertion |
+| Truncation | A short body is an error on both sides, and a third-party pull needs a length or a digest |
+| Tape REST API | Routes, statuses, states, per-file errors, echoed paths, an unknown id in a release, and cancellation of all paths or none |
+
+## Left as it is
+
+- libpq resolves a host name with a blocking call, so only the resolver's timeout applies. Numeric addresses avoid it.
+- `fta get` does not sync its output, like `cp`. After a power loss of the client, repeating it compares the checksum.
+- A directory that a crashed process created is not synced again, and a failed directory sync is repeated by the next
+  caller. Both rely on a journalling file system, which commits in order and stops after a journal error.
+
+## Catalog members that do not start again
+
+Each campaign on new seeds had found another such state, and each fix recognized that one state: a timeout for an idle
+standby, another for a closed one, a flag for a lost source, a check for history files and a count of failed starts.
+Listing the states showed how many they left out:
+
+| Killed or hung in | State | Before | Now |
+|---|---|---|---|
+| `initdb`, a clone, a rewind or a removal | Staging directory or marker file | Discarded at the start | The same |
+| A clone or rewind whose source goes silent | The tool waits | For as long as the source is silent | Stall, clone |
+| The first replay of a copy | Never consistent | Cloned after 10 or 300 s | Stall, clone |
+| A timeline switch | History file or partial segment | Removed at the start; a special check under Patroni | Removed at the start, to which a stall leads |
+| A divergence that Patroni does not rewind, or missing WAL | Open, and idle | Cloned after 10 s | Stall, restart; stall, clone |
+| Crash recovery, or a promotion | Starts as a standby | Recovers | The same |
+| Patroni, the startup process or the postmaster hangs | Never settles, or never takes the key | No failover | Stall, restart |
+| Any state from which PostgreSQL cannot start | No position | Blocks an election that needs all three | Reports the end of its WAL files |
+
+One rule replaces the five (`docs/catalog-cluster.md`, "Stalls").
+
+| Option | Verdict |
+|---|---|
+| A fixed time to become a streaming standby | Too short for the clone of a large catalog, or too long for a failover. Progress is read from process titles and I/O counters instead |
+| Rebuild only while the primary has a synchronous standby | With one member down it never has one. The rebuild waits up to a minute, and only for a member that is catching up |
+| Count a member that cannot start as empty | Loses a commit if it is the only holder because another disk is old. Its WAL files give a bound instead |
+| Count an unfinished copy as empty at once, as before | Unsafe by reading: it can stream and confirm commits before it is consistent. It now counts only after a stall, which delays that election by 10 s |
+
+The cost: a divergence or missing WAL is repaired 10 s later than before, and `cluster up` reports a PostgreSQL that
+cannot start after 20 s or more instead of 2 s.
+
+`test_sigkill_in_each_step_of_a_recovery_loses_no_commit` ran with six seeds of 16 rounds, on tmpfs on an overloaded
+32-core machine. In 14 of the 96 rounds the step did not occur, mostly single-user recovery, which the test no longer
+waits for. No commit was lost. Commits resumed a median of 3.1 s after the start, and at worst 21.3 s, with a stall. Three
+members stalled, and a restart repaired each.
+
+## Waiting for all three
+
+The wait was needless in three cases, which are fixed: a last primary that has not restarted, a synchronous standby whose
+first attempt at promotion failed, and a member that cannot start but is not ahead. The first two share an etcd key that
+names the last member known to have every commit.
+
+It is needed if a supervisor restarts while another member is down, even if the third was the primary throughout. That
+member cannot tell this from a partition in which the other two elected a primary and committed, after which one
+returned with an old disk. It also remains if an absent member was promoted and nobody followed it, because PostgreSQL
+would reuse its timeline id. A placeholder history file could skip the id; that was not built.
+
+## etcd's memory
+
+The soak's growth was no leak. Periodic compaction with a retention of one hour, and a Raft snapshot every 10,000
+entries, level off only after one to two hours; the database stays far below the 2 GB quota. They are now one minute and
+1,000 entries. One member's resident memory and database, with 200 additional writes a second:
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Before, MiB resident | 62 | 69 | 75 | 82 | 83 | 84 |
+| After, MiB resident | 64 | 67 | 65 | 68 | 69 | 69 |
+| Before, MiB in the database | 3.5 | 6.9 | 10.4 | 13.8 | 17.3 | 20.7 |
+| After, MiB in the database | 3.5 | 6.2 | 7.0 | 7.2 | 7.3 | 7.3 |
+
+With 17 writes a second, memory levelled off at about 59 MiB after 6,000 entries. The Raft log always keeps 5,000, so at
+Patroni's few writes a second a 30-minute soak can still end on a rise.
