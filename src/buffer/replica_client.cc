@@ -23,7 +23,7 @@ const NodeInfo* find_node(const catalog::NodeList& list, NodeId node_id) {
   return found == list.nodes.end() ? nullptr : &*found;
 }
 
-// Fans one stream out to its sinks, and checks its length first, so that a wrong one is not taken for a node's failure.
+// Copies one stream to its sinks, and checks its length first, so that a wrong one is not taken for a node's failure.
 class SinkGroup {
  public:
   SinkGroup(std::optional<int64_t> size, ErrorCode size_error) : declared_size_(size), size_error_(size_error) {}

@@ -37,10 +37,6 @@ constexpr const char* kWalQuery = R"sql(
 
 std::string format_megabytes(int64_t byte_count) { return fmt::format("{}MB", byte_count >> 20); }
 
-catalog::AbandonCheck make_timeout_check(double timeout_s = kQueryTimeoutS) {
-  return [deadline_s = get_monotonic_s() + timeout_s] { return get_monotonic_s() > deadline_s; };
-}
-
 }  // namespace
 
 Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node,
@@ -50,11 +46,11 @@ Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members&
                      {"dbname", "postgres"},
                      {"password", members.get_secrets().superuser_password},
                      {"replication", "database"}});
-  return catalog::Connection::open(parameters, make_timeout_check(timeout_s));
+  return catalog::Connection::open(parameters, catalog::make_deadline_check(timeout_s));
 }
 
 Result<WalState> query_wal_state(const Members& members, const NodeConfig& node, double timeout_s) {
-  const catalog::AbandonCheck is_overdue = make_timeout_check(timeout_s);
+  const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(timeout_s);
   const auto connection = FTA_TRY(connect_as_superuser(members, node, timeout_s));
   WalQueryRow row = FTA_TRY(connection->execute_sql(kWalQuery, {}, is_overdue).and_then(parse_json<WalQueryRow>));
   row.timeline = std::stoll(FTA_TRY(connection->execute_sql("IDENTIFY_SYSTEM", {}, is_overdue, 1)));
@@ -118,8 +114,8 @@ std::string Postgresql::get_program(std::string_view name) const {
 }
 
 bool Postgresql::is_empty() const {
-  return !directory_.contains(in_data_directory("global/pg_control")) &&
-         (directory_.contains(kChangeMarker) || !directory_.contains(in_data_directory("base")));
+  return !directory_.contains(make_data_path("global/pg_control")) &&
+         (directory_.contains(kChangeMarker) || !directory_.contains(make_data_path("base")));
 }
 
 Status Postgresql::initialize_data_directory() const {
@@ -150,7 +146,7 @@ Status Postgresql::create_replication_slots() const {
     FTA_TRY(connection->execute_sql(fmt::format("SELECT pg_create_physical_replication_slot({0}, true) "
                                                 "WHERE {0} NOT IN (SELECT slot_name FROM pg_replication_slots)",
                                                 slot_name),
-                                    {}, make_timeout_check()));
+                                    {}, catalog::make_deadline_check(kQueryTimeoutS)));
   }
   return {};
 }
@@ -163,12 +159,12 @@ Status Postgresql::receive_wal(const NodeConfig& peer, int64_t target_lsn) const
     if (!value.empty()) parameters += fmt::format(" {}={}", name, value);
   }
   // Patroni and start() both rewrite this file before the server next follows anyone.
-  const std::string name = in_data_directory("postgresql.conf");
+  const std::string name = make_data_path("postgresql.conf");
   FTA_TRY(directory_.write(name, fmt::format("{}\nprimary_slot_name = ''\nprimary_conninfo = '{}'\n",
                                              FTA_TRY(read_file(directory_.get_path(name))), parameters)));
-  FTA_TRY(
-      FTA_TRY(connect_as_superuser(members_, node_))->execute_sql("SELECT pg_reload_conf()", {}, make_timeout_check()));
-  const catalog::AbandonCheck is_overdue = make_timeout_check();
+  FTA_TRY(FTA_TRY(connect_as_superuser(members_, node_))
+              ->execute_sql("SELECT pg_reload_conf()", {}, catalog::make_deadline_check(kQueryTimeoutS)));
+  const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(kQueryTimeoutS);
   while (FTA_TRY(query_wal_state(members_, node_)).received_lsn < target_lsn) {
     if (is_overdue()) return make_error(ErrorCode::timeout, "the WAL has not arrived in {} s", kQueryTimeoutS);
     sleep_for(0.02);
@@ -192,7 +188,7 @@ Result<std::string> Postgresql::read_control_value(const std::string& label) con
 }
 
 bool Postgresql::needs_more_wal() const {
-  return !is_empty() && (directory_.contains(kChangeMarker) || directory_.contains(in_data_directory("backup_label")) ||
+  return !is_empty() && (directory_.contains(kChangeMarker) || directory_.contains(make_data_path("backup_label")) ||
                          read_control_value("Backup start location").value_or("0/0") != "0/0");
 }
 
@@ -206,22 +202,22 @@ Status Postgresql::write_standby_configuration() const {
       {{"listen_addresses", node_.listen_address}, {"port", std::to_string(node_.port)}, {"cluster_name", "fta"}});
   // Patroni's postgresql.conf includes the base file too. It drops synchronous_standby_names on a former primary, and
   // sets it again just before a promotion, but no commit waits until the checkpointer has read that change.
-  FTA_TRY(directory_.write(in_data_directory("postgresql.base.conf"),
+  FTA_TRY(directory_.write(make_data_path("postgresql.base.conf"),
                            members_.get_nodes().size() > 1 ? "synchronous_standby_names = '*'\n" : ""));
   std::string text = "include 'postgresql.base.conf'\n";
   for (const auto& [name, value] : parameters) {
     text += fmt::format("{} = '{}'\n", name,
                         boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "''"));
   }
-  FTA_TRY(directory_.write(in_data_directory("postgresql.conf"), text));
-  FTA_TRY(directory_.write(in_data_directory("pg_hba.conf"),
+  FTA_TRY(directory_.write(make_data_path("postgresql.conf"), text));
+  FTA_TRY(directory_.write(make_data_path("pg_hba.conf"),
                            fmt::format("{0} all all all scram-sha-256\n{0} replication postgres all scram-sha-256\n",
                                        members_.has_tls() ? "hostssl" : "host")));
-  return directory_.write(in_data_directory("standby.signal"), "");
+  return directory_.write(make_data_path("standby.signal"), "");
 }
 
 std::optional<WalPosition> Postgresql::find_wal_end() const {
-  const auto position = cluster::find_wal_end(directory_.get_path(in_data_directory("pg_wal")));
+  const auto position = cluster::find_wal_end(directory_.get_path(make_data_path("pg_wal")));
   return position ? std::optional(*position) : std::nullopt;
 }
 
@@ -230,8 +226,8 @@ Status Postgresql::start() {
   if (is_empty() || directory_.contains(kChangeMarker)) return discard_data();
   const std::string data_path = directory_.get_path(kDataDirectory);
   if (::chmod(data_path.c_str(), 0700) != 0) return make_system_error("chmod", data_path);
-  FTA_TRY(directory_.remove(in_data_directory("postmaster.pid")));
-  FTA_TRY(remove_unreached_timelines(directory_.get_path(in_data_directory("pg_wal"))));
+  FTA_TRY(directory_.remove(make_data_path("postmaster.pid")));
+  FTA_TRY(remove_unreached_timelines(directory_.get_path(make_data_path("pg_wal"))));
   FTA_TRY(write_standby_configuration());
   pid_ = FTA_TRY(start_child({get_program("postgres"), "-D", data_path}));
   return {};
@@ -256,7 +252,7 @@ Status Postgresql::wait_for_recovery(const std::stop_token& stop_token,
 
 void Postgresql::stop() const {
   pid_t pid = 0;
-  std::ifstream(directory_.get_path(in_data_directory("postmaster.pid"))) >> pid;
+  std::ifstream(directory_.get_path(make_data_path("postmaster.pid"))) >> pid;
   // The supervisor is a subreaper, so a postmaster that Patroni started is its child too.
   for (const int signal : {SIGINT, SIGQUIT}) {
     if (pid <= 0 || !is_child_running(pid)) return;

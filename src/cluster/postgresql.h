@@ -42,8 +42,8 @@ class Postgresql {
   Status initialize_data_directory() const;
   Status discard_data() const;
 
-  // Starts the server as a standby of nobody, unless it has no usable data. A crashed primary thus recovers without
-  // writing WAL, which on an old disk would fork its timeline. No process of the previous server may be left.
+  // Starts the server as a standby with no upstream, unless it has no usable data. A crashed primary thus recovers
+  // without writing WAL, which on an old disk would fork its timeline. No process of the previous server may be left.
   Status start();
   // Returns when Patroni can take over: the server accepts connections, or is stopped because it needs more WAL.
   // `check_progress` is called during a long crash recovery, and its error ends the wait.
@@ -61,7 +61,7 @@ class Postgresql {
 
  private:
   std::string get_program(std::string_view name) const;
-  static std::string in_data_directory(std::string_view name) { return fmt::format("{}/{}", kDataDirectory, name); }
+  static std::string make_data_path(std::string_view name) { return fmt::format("{}/{}", kDataDirectory, name); }
   Status write_standby_configuration() const;
 
   const Members& members_;

@@ -6,7 +6,7 @@ namespace fta::cluster {
 namespace {
 
 // True if the member's position is final: it cannot confirm another commit of an earlier primary.
-bool is_settled(const MemberReport& report, const std::string& candidate) {
+bool has_final_position(const MemberReport& report, const std::string& candidate) {
   return report.wal && !report.wal->is_primary && report.wal->is_replay_idle &&
          std::all_of(report.wal->upstreams.begin(), report.wal->upstreams.end(),
                      [&](const std::string& upstream) { return upstream == candidate; });
@@ -34,7 +34,8 @@ Status check_promotion(const Candidacy& candidacy) {
   const Status timeline_status = check_timeline_is_unused(candidacy, own.wal->timeline);
   const bool is_complete = candidacy.is_complete_in_etcd && own.is_caught_up && timeline_status;
   if (is_complete && !candidacy.must_win_ties) return {};
-  if (!is_settled(own, candidacy.name)) return make_error(ErrorCode::unavailable, "its own WAL replay is unfinished");
+  if (!has_final_position(own, candidacy.name))
+    return make_error(ErrorCode::unavailable, "its own WAL replay is unfinished");
 
   const std::pair own_position(own.wal->timeline, own.wal->lsn);
   size_t compared_count = 0;
@@ -45,7 +46,7 @@ Status check_promotion(const Candidacy& candidacy) {
     const auto& wal_end = report.wal_end;
     if (report.is_empty || (wal_end && std::pair(wal_end->timeline, wal_end->lsn) <= own_position)) {
       ++compared_count;
-    } else if (is_settled(report, candidacy.name)) {
+    } else if (has_final_position(report, candidacy.name)) {
       const auto order = std::pair(report.wal->timeline, report.wal->lsn) <=> own_position;
       if (std::is_gt(order) || (std::is_eq(order) && candidacy.must_win_ties && name < candidacy.name)) {
         ranking = make_error(ErrorCode::unavailable, "{} has at least as much WAL", name);

@@ -1,14 +1,14 @@
 #include "cluster/supervisor.h"
 
-#include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
 
 #include <csignal>
 
+#include "auth/crypto.h"
 #include "cluster/election.h"
 #include "cluster/etcd_member.h"
+#include "cluster/member_process.h"
 #include "cluster/patroni.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
@@ -78,7 +78,7 @@ class Supervisor {
 Status Supervisor::handle_request(http::Exchange& exchange) {
   const std::string expected = "Bearer " + members_.get_secrets().supervisor_token;
   const std::string_view actual = exchange.get_request().headers.get("Authorization");
-  if (actual.size() != expected.size() || CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) != 0) {
+  if (!auth::equals_in_constant_time(actual, expected)) {
     return make_error(ErrorCode::unauthenticated, "the supervisor token is missing or wrong");
   }
   const std::string body = FTA_TRY(exchange.read_body(4096));
@@ -304,17 +304,6 @@ bool Supervisor::can_discard_data(const NodeConfig& primary) {
   return !system_id || *system_id == etcd_.get_client().get("initialize").value_or(EtcdEntry()).value;
 }
 
-// Keeps the caller's variables for PostgreSQL, etcd, Patroni and proxies from the children.
-void reset_environment(const MemberDirectory& directory) {
-  std::map<std::string, std::string> variables = {{"HOME", directory.get_path(".")}, {"LC_ALL", "C"}};
-  for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "TZ"}) {
-    if (const char* value = std::getenv(name)) variables[name] = value;
-  }
-  variables["GOMAXPROCS"] = "2";
-  ::clearenv();
-  for (const auto& [name, value] : variables) ::setenv(name.c_str(), value.c_str(), 1);
-}
-
 }  // namespace
 
 Status run_catalog_member(const std::filesystem::path& config_path, const std::string& name) {
@@ -326,22 +315,10 @@ Status run_catalog_member(const std::filesystem::path& config_path, const std::s
   if (node == config.nodes.end()) return make_error(ErrorCode::not_found, "no catalog member is named {}", name);
   ::umask(077);
   const MemberDirectory directory = FTA_TRY(MemberDirectory::enter_directory(node->data_directory, config.settings));
-  if (::chdir("/") != 0) return make_system_error("chdir", "/");
-  reset_environment(directory);
+  FTA_TRY(configure_member_process(directory));
   node->listen_address = FTA_TRY(resolve_address(node->listen_address));  // etcd binds only numeric addresses.
-  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-  ::signal(SIGPIPE, SIG_IGN);
-  spdlog::flush_on(spdlog::level::info);
-
-  sigset_t stop_signals;
-  ::sigemptyset(&stop_signals);
-  for (const int signal : {SIGTERM, SIGINT}) ::sigaddset(&stop_signals, signal);
-  ::pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   std::stop_source stop;
-  const std::jthread signal_thread = run_periodically(0.02, [&](const std::stop_token&) {
-    const timespec no_wait{};
-    if (::sigtimedwait(&stop_signals, nullptr, &no_wait) > 0) stop.request_stop();
-  });
+  const std::jthread signal_thread = watch_stop_signals(stop);
 
   const Members members(config, std::move(secrets));
   Supervisor supervisor(members, *node, directory);
