@@ -65,6 +65,28 @@ old clusters on all machines before starting any new one.
   10 s and then stopped again, because Patroni had not recognized its postmaster since a step of the clock.
 - "Safety never depends on a clock" was true, and was wrongly taken to mean that clocks are harmless.
 - The checker passed seed 21 although one standby was stuck, because two members serve and `fta status` counts only
-  `ftad` processes. It was seen in the member's log. `standalone.py` still cannot see this: look at
-  `fta cluster status` on each catalog machine after a run.
+  `ftad` processes. It was seen in the member's log. `standalone.py summarize` now records
+  each member's state, and `check` reports `member_not_recovered`.
 - Not covered here: empty and old disks, flipped bits and crash points, which only the local campaign injects, and TLS.
+
+## Second series
+
+The layout is the same, on machines of 2 cores with the release build, and 245 s of recording. Each machine draws its own
+kills, pauses, clock jumps and full disks, one every 8 to 36 s, so two members of a catalog can fail together. It also
+reports any node that has exited by itself. The outside schedule starts together with the clients, and has 13 faults: 6
+power losses (two each of one, three and all nine machines), 4 partitions between groups of three machines (two one-way,
+one three-way), a pause, a slow network and a slow disk. One power loss falls into a partition, and one into the recovery
+from another.
+
+| Product | Seeds | Faults | Operations | Result |
+|---|---|---|---|---|
+| ec59747 | 230-232 | 81 | 33,465 | 230: `not_linearizable`, a bulk delete against a move. The others are clean |
+| 18bfba5, with racing clients | 240-242 | 87 | 42,671 | All three: the same race. 241 also: `unreclaimed_space` and `orphan_on_tape` |
+
+- **A bulk delete missed a file that moved between two of its paths.** It reported both as not found, and the file
+  survived. This is the first wrong answer in any history. It needs no fault, but a commit that takes tens of
+  milliseconds made it likely enough. Fixed in c0fcaee.
+- **A delete under a primary whose clock was 1 h ahead** left its tape with an oldest delete in the future. The status
+  showed an age of 0 and no alarm, and 1.8 MB were still dead minutes after the 30 s deadline. Fixed in a8b7d59.
+
+In both runs every catalog ended with one primary and two standbys that had caught up.

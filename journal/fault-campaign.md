@@ -67,3 +67,53 @@ Seeds 101 to 120 were new. Both passes ran on tmpfs, with 7 or 10 clusters at a 
 Every campaign on new seeds so far has found another way for a catalog member not to start, and none has found a wrong
 answer. The election waits for all three members after a double restart, so one such member stops the catalog. That is
 where the next campaign should concentrate.
+
+## Probes, racing clients and the lab's load
+
+**Problem.** One seed caught 2 of 13 broken rules ([mutations.md](mutations.md)). A catalog that stayed down got its
+verdict only after about 12 minutes of timeouts. No final check looked at the standbys, and no run had the lab's load.
+
+| Change | Why | Evidence that it can fail |
+|---|---|---|
+| Probes, each run once before the random faults | A rule needs its fault and its request at the same moment. Among other faults the request usually fails for another reason | With the faults removed from the probes, one seed reported `unreplicated_answer`, `acknowledged_without_replicas`, `read_after_delete` and `evicted_in_use` |
+| An older catalog after the final checks | R7 was outside the faults | With the current catalog left in place and replicas removed: `not_halted`, `destroyed_by_older_catalog` |
+| No new fault after 30 s of outage, and a verdict at 120 s | A later kill can release a stuck member, and hide it | Two members paused for good: the whole seed took 208 s |
+| The members' states in the final summary | Two members suffice to serve | The same run: `member_not_recovered` |
+| Four racing clients | Independent clients overlap for too short a time on one machine | They found the bulk delete race in 4 of 4 runs; no earlier local seed had |
+| A delete under a fast clock, in an idle cluster | During a run, another delete gives the tape an earlier time | It reproduced that defect in its first run |
+| `loaded_run.py` | 400 drives, 110,000 files and long queues | It uses the same checks |
+
+The evidence in the first two rows comes from breaking the checker's side. Against the real
+[mutations](mutations.md#with-the-checkers-rule-probes), one seed now catches 9 of 13. The pin probe, the 10 s pause
+before a load and the older catalog did not catch theirs.
+
+Wrong guesses:
+
+- `catalog_parameters = ["synchronous_commit=local"]` was meant as a mutation of R1 that needs no source change. The
+  seed passed, and rightly: with that setting and both standbys paused, `fta ls` still waits.
+- The first check of the older catalog compared no replicas, because the final read-back evicts them all.
+- The first reproducer of the bulk delete race failed 0 of 300 times. The move's destination must sort before its
+  source; then 261 of 1,000 failed.
+
+All runs had their clusters on tmpfs, on a 32-core machine whose load average was mostly 60 to 170.
+
+| Product | Seeds | Run | Faults | Operations | Result |
+|---|---|---|---|---|---|
+| b34f50a | 201-212 | The earlier checker | 694 | 108,979 | No violation |
+| b34f50a | 213-215 | With probes, 40 s | 88 | 16,020 | No violation |
+| b34f50a | 216-219 | Faults of the catalog, machines and cluster | 125 | 14,611 | No violation |
+| b34f50a | 221 | Under load 5.25 with `--faults` | 58 | 38,545 | No violation |
+| 18bfba5 | 222-229 | Default | 457 | 65,647 | No violation |
+| 18bfba5 | 233 | Racing clients, no faults | 0 | 13,488 | **`not_linearizable`**: the bulk delete race |
+| 18bfba5 | 234 | The same, racing without bulk deletes | 0 | 14,255 | No violation |
+| 53b1f85 | 243-250 | Default, racing without bulk deletes | 410 | 81,965 | No violation |
+| 53b1f85 | 252 | Only the probes | 10 | 2,018 | **`unreclaimed_space`**: the delete under a fast clock |
+| 5ba00a2, with the race fixed | 235, 236 | Racing clients, no faults | 0 | 19,429 | No violation |
+| 5ba00a2 | 253, 254, 256, 257, 259, 260 | Default; no seed with clock jumps, which would repeat 252 | 285 | 55,118 | No violation |
+| 5ba00a2 | 251 | Under load 5.25 with `--faults` | 47 | 29,109 | No violation |
+| df9616a | 262, 263, 265, 266, 268, 269, 271, 272 | Faults of the catalog, machines and cluster; no clock jumps | 281 | 42,668 | No violation |
+| a8b7d59, with the clock fix | 255, 258, 261, 264, 273-276 | Default; six seeds have clock jumps | 421 | 85,810 | No violation |
+
+Both defects appeared first [on separate machines](fault-campaign-machines.md#second-series). In no run did a catalog
+member fail to recover. The two runs under load missed the wait gates by up to a factor of three, with the checker's
+faults added and on the overloaded machine; the replayer found no violation and no unfinished work.
