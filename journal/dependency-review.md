@@ -62,6 +62,12 @@ cannot start after 20 s or more instead of 2 s.
 waits for. No commit was lost. Commits resumed a median of 3.1 s after the start, and at worst 21.3 s, with a stall. Three
 members stalled, and a restart repaired each.
 
+A one-off script then stopped or killed two to four random processes in each round, and made one disk old, empty or damaged,
+on seven clusters for up to seven minutes. Four finished with every commit; commits resumed after at most 40 s. One showed a
+flaw in the new rule: a deposed primary whose Patroni hung kept writing WAL, which counted as progress. That is fixed, and has
+a test. The other two failed on the damage itself, a deleted `pg_xact`. The guess was that PostgreSQL would not start
+without it. It started, and once became the primary and could not be cloned. Such damage is still not detected.
+
 ## Waiting for all three
 
 The wait was needless in three cases, which are fixed: a last primary that has not restarted, a synchronous standby whose

@@ -270,6 +270,7 @@ Status Supervisor::check_progress(bool is_in_expected_state, const std::optional
   next_sample_at_s_ = get_monotonic_s() + kProgressSampleIntervalS;
   Activity activity = sample_activity(get_own_tag());
   if (own) activity.positions.push_back(std::to_string(own->lsn));
+  if (own && own->is_primary) activity = {};  // It lacks the leader key, so the WAL that it writes is no progress.
   if (!stall_detector_.record_sample(activity)) return {};
 
   FTA_TRY(kill_processes_except({get_own_tag()}, etcd_.get_usable_pid()));

@@ -9,6 +9,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import psycopg2
 import pytest
 
 from catalog_harness import MEMBERS, OBSERVATION_S, Catalog, list_pids, run_with_patroni_etcd_client, start_catalog
@@ -92,6 +93,19 @@ def test_failover_completes_although_a_process_of_each_standby_hangs(catalog, ti
     catalog.kill(primary)
     catalog.check_rows()
     catalog.start(primary)
+    catalog.check_recovery()
+
+
+def test_deposed_primary_whose_patroni_hangs_is_restarted_although_it_writes(catalog):
+    primary = catalog.wait_for_leader("catalog")
+    connection = catalog.connect_to_catalog()
+    signal_processes(catalog, [primary], "bin/patroni", signal.SIGSTOP)
+
+    def is_disconnected():
+        with contextlib.suppress(psycopg2.OperationalError):
+            connection.cursor().execute("SET synchronous_commit = local; SELECT pg_logical_emit_message(true, '', '')")
+        return connection.closed
+    wait_until(is_disconnected, description="the restart")
     catalog.check_recovery()
 
 
