@@ -105,13 +105,15 @@ void add_stage_commands(CLI::App& app, CommandSet& commands) {
   stage.add_flag("--no-wait", options.returns_at_once, "Print the request id and return");
   stage.add_option("--request", options.request_id, "Wait for an earlier request")
       ->type_name("ID")
+      ->check(reject_empty_value)
       ->excludes("PATH", "--from-file");
 
   CLI::App& release = commands.add_command(app, "release", "Drop your pins on files, and evict them from disk",
                                            [&](const Session& session) { return release_files(session, options); });
   add_selection(release, options);
   release.add_option("--request", options.request_id, "Only drop this request's pins; without paths, end the request")
-      ->type_name("ID");
+      ->type_name("ID")
+      ->check(reject_empty_value);
   for (CLI::App* command : {&stage, &release})
     command->add_flag("-r,--recursive")->description("No effect: directories are always expanded");
 }

@@ -1,4 +1,7 @@
 #include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cmath>
 
 #include "cli/stage.h"
 #include "cli/transfer.h"
@@ -13,6 +16,16 @@ namespace fs = std::filesystem;
 
 // Short, so that an interrupted command leaves no lasting pins. A file whose pin expires is staged again.
 constexpr double kPinLifetimeS = 6 * 3600;
+constexpr double kTimeToleranceS = 0.001;
+
+// Rounds down to microseconds, so that `fta put` does not see a file that is newer than the archive's.
+Status set_modification_time(const File& file, double time_s) {
+  const auto time_us = static_cast<int64_t>(time_s * 1e6) - 1;
+  const std::array<timespec, 2> times = {{{0, UTIME_OMIT}, {time_us / 1'000'000, time_us % 1'000'000 * 1000}}};
+  // A file system that maps owners can refuse this, and then the next `fta get` downloads the file again.
+  if (::futimens(file.get_descriptor(), times.data()) == 0 || errno == EPERM || errno == EOPNOTSUPP) return {};
+  return make_system_error("futimens", file.get_path());
+}
 
 Result<bool> has_local_copy(const fs::path& local_path, const RemoteFile& remote) {
   std::error_code ignored;
@@ -23,7 +36,9 @@ Result<bool> has_local_copy(const fs::path& local_path, const RemoteFile& remote
     return make_error(ErrorCode::invalid_argument, "{} exists and is not a regular file", local_path.string());
   }
   const auto file = File::open(local_path, O_RDONLY);
-  return file && file->get_size() == remote.size && compute_file_adler32(*file, remote.size) == remote.adler32;
+  return file && file->get_size() == remote.size &&
+         std::abs(FTA_TRY(get_modification_time_s(*file)) - remote.created_at_s) < kTimeToleranceS &&
+         compute_file_adler32(*file, remote.size) == remote.adler32;
 }
 
 // File ids name immutable content, so what an earlier command left under this name is a prefix of the same bytes.
@@ -57,6 +72,7 @@ Status download_file(client::Client& client, const RemoteFile& remote, const fs:
   }
   if (written_bytes > digest->size) FTA_TRY(mark_as_local(file.truncate(digest->size)));
   FTA_TRY(mark_as_local(file.check_deferred_writes()));
+  FTA_TRY(mark_as_local(set_modification_time(file, remote.created_at_s)));
   return mark_as_local(rename_file(partial_path, local_path));
 }
 

@@ -76,6 +76,7 @@ Result<bool> has_same_content(client::Client& client, const LocalFile& local, co
   const auto entry = FTA_TRY(find_entry(client, local.path));
   if (!entry || entry->is_directory || entry->size != local.size || entry->locality == catalog::Locality::lost)
     return false;
+  if (FTA_TRY(get_modification_time_s(file)) > entry->created_at_s) return false;
   return entry->adler32 == FTA_TRY(compute_file_adler32(file, local.size));
 }
 
@@ -103,7 +104,7 @@ Result<bool> upload_file(client::Client& client, const LocalFile& local, bool ma
   if (digest) return true;
   if (digest.error().code != ErrorCode::already_exists) return tl::unexpected(digest.error());
   return make_error(ErrorCode::already_exists, "{} already exists{}; --force replaces it", local.path,
-                    skips_identical ? " with other content" : "");
+                    skips_identical ? " with other content, or is older than the local file" : "");
 }
 
 Status wait_for_archive(const Session& session, const std::vector<LocalFile>& files) {

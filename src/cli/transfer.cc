@@ -1,6 +1,16 @@
 #include "cli/transfer.h"
 
+#include <sys/stat.h>
+
 namespace fta::cli {
+
+Result<double> get_modification_time_s(const File& file) {
+  struct stat status {};
+  if (::fstat(file.get_descriptor(), &status) != 0) {
+    return mark_as_local<double>(make_system_error("stat", file.get_path()));
+  }
+  return static_cast<double>(status.st_mtim.tv_sec) + static_cast<double>(status.st_mtim.tv_nsec) * 1e-9;
+}
 
 Result<uint32_t> compute_file_adler32(const File& file, int64_t size) {
   std::string block(std::min<int64_t>(size, 512 << 10), '\0');

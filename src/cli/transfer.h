@@ -24,6 +24,10 @@ Status get_files(const Session& session, const TransferOptions& options);
 // The Adler-32 of the first `size` bytes.
 Result<uint32_t> compute_file_adler32(const File& file, int64_t size);
 
+// In seconds since the epoch. Small edits often preserve the Adler-32 ("131" and "212"), so a transfer is skipped only
+// if this time agrees too.
+Result<double> get_modification_time_s(const File& file);
+
 // Runs the transfers of one command and counts them. Thread-safe.
 class TransferBatch {
  public:

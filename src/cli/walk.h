@@ -15,6 +15,7 @@ struct RemoteFile {
   int64_t size = 0;
   uint32_t adler32 = 0;
   catalog::Locality locality = catalog::Locality::none;
+  double created_at_s = 0;
 };
 
 struct RemoteTree {

@@ -123,6 +123,35 @@ def test_put_replaces_only_with_force(shared_cluster, tmp_path):
     assert cluster.read_file("/rerun/changed") == (source / "changed").read_bytes()
 
 
+def test_edit_with_the_same_adler32_is_not_skipped(shared_cluster, tmp_path):
+    cluster, source, copy = shared_cluster, write_tree(tmp_path / "source", {"run": 0}), tmp_path / "copy"
+    assert zlib.adler32(b"run=131") == zlib.adler32(b"run=212")
+    (source / "run").write_bytes(b"run=131")
+    cluster.run_fta("put", "-r", source, "/collision")
+    cluster.run_fta("get", "-r", "/collision", copy)
+    assert cluster.run_fta_json("get", "-r", "/collision", copy)["skipped_count"] == 1
+    assert cluster.run_fta_json("put", "-r", copy, "/collision")["skipped_count"] == 1
+
+    (source / "run").write_bytes(b"run=212")
+    assert "--force" in cluster.run_fta("put", "-r", source, "/collision", check=False).stderr
+    cluster.run_fta("put", "-r", "--force", source, "/collision")
+    assert cluster.read_file("/collision/run") == b"run=212"
+    assert cluster.run_fta_json("put", "-r", source, "/collision")["skipped_count"] == 1
+    cluster.run_fta("get", "-r", "/collision", copy)
+    assert (copy / "run").read_bytes() == b"run=212"
+
+    (copy / "run").write_bytes(b"run=131")
+    cluster.run_fta("get", "-r", "/collision", copy)
+    assert (copy / "run").read_bytes() == b"run=212"
+
+
+@pytest.mark.parametrize("arguments", [("rm", "--dir", "", "/kept"), ("release", "--request", "", "/kept"),
+                                       ("stage", "--request", "")])
+def test_empty_option_value_is_a_usage_error(shared_cluster, arguments):
+    result = run_as_user(shared_cluster, shared_cluster.admin_token, *arguments, check=False)
+    assert result.returncode == 2 and "the value is empty" in result.stderr
+
+
 def test_put_rejects_a_tree_that_it_cannot_store_completely(shared_cluster, tmp_path):
     write_tree(tmp_path, {"file": 1})
     os.mkfifo(tmp_path / "pipe")
