@@ -42,6 +42,13 @@ Result<HostPlan> plan_inventory_host(const UpOptions& options) {
   HostPlan plan = FTA_TRY(read_inventory(options.inventory_file, options.host_name));
   FTA_TRY(apply_overrides(plan.config.settings, options));
   FTA_TRY(complete_topology(plan.config));
+  // The default storage class is created with the catalog, so another value would be ignored.
+  if (const auto previous = read_cluster_config(plan.directory);
+      previous && previous->settings.tape_copies != plan.config.settings.tape_copies) {
+    return make_error(ErrorCode::invalid_argument,
+                      "tape_copies of an existing cluster cannot change from {} to {}; see `fta class define`",
+                      previous->settings.tape_copies, plan.config.settings.tape_copies);
+  }
   return plan;
 }
 

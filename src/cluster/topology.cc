@@ -35,6 +35,7 @@ Status check_nodes(const ClusterConfig& config) {
   std::set<std::string> names;
   std::set<std::string> addresses;
   std::set<std::string> buffer_domains;
+  std::set<std::string> catalog_domains;
   for (const NodeConfig& node : config.nodes) {
     if (!names.insert(node.name).second) {
       return make_error(ErrorCode::invalid_argument, "two nodes have the name {}", node.name);
@@ -44,6 +45,12 @@ Status check_nodes(const ClusterConfig& config) {
       return make_error(ErrorCode::invalid_argument, "port {} of node {} belongs to another node", port, node.name);
     }
     if (node.role == Role::buffer) buffer_domains.insert(node.failure_domain);
+    if (node.role == Role::catalog && !catalog_domains.insert(node.failure_domain).second) {
+      return make_error(ErrorCode::invalid_argument,
+                        "catalog member {} shares failure domain {} with another, so both copies of a commit could be "
+                        "lost together",
+                        node.name, node.failure_domain);
+    }
   }
   if (buffer_domains.size() >= 2) return {};
   return make_error(ErrorCode::invalid_argument, "the buffer nodes must span at least two failure domains");
@@ -60,6 +67,22 @@ Status assign_pools(ClusterConfig& config) {
     if (pools_by_domain.emplace(library.failure_domain, library.pool).first->second != library.pool) {
       return make_error(ErrorCode::invalid_argument, "library {} shares failure domain {} with another pool",
                         library.name, library.failure_domain);
+    }
+  }
+  return {};
+}
+
+// The default storage class has one copy in each of these pools, and its files would never be archived without one.
+Status check_default_pools(const ClusterConfig& config) {
+  std::set<std::string> served_libraries;
+  for (const NodeConfig& node : config.nodes) served_libraries.insert(node.library);
+  for (int index = 0; index < config.settings.tape_copies; ++index) {
+    const std::string pool = fmt::format("pool-{}", index);
+    if (std::none_of(config.libraries.begin(), config.libraries.end(), [&](const LibraryConfig& library) {
+          return library.pool == pool && served_libraries.contains(library.name);
+        })) {
+      return make_error(ErrorCode::invalid_argument, "tape_copies is {}, but no library with a tape server is in {}",
+                        config.settings.tape_copies, pool);
     }
   }
   return {};
@@ -133,7 +156,8 @@ Status complete_topology(ClusterConfig& config) {
   FTA_TRY(validate_settings(settings));
   FTA_TRY(check_counts(settings));
   FTA_TRY(check_nodes(config));
-  return assign_pools(config);
+  FTA_TRY(assign_pools(config));
+  return check_default_pools(config);
 }
 
 Status check_settings_change(const Settings& previous, const Settings& next) {

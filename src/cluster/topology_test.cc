@@ -40,6 +40,18 @@ TEST(Topology, RejectsCopiesThatShareAFailureDomain) {
   EXPECT_THAT(complete_topology(config).error().message, testing::HasSubstr("shares failure domain"));
 }
 
+TEST(Topology, RejectsCatalogMembersThatShareAFailureDomain) {
+  ClusterConfig config = make_local_topology("/c", {}).value();
+  config.nodes[1].failure_domain = config.nodes[0].failure_domain;
+  EXPECT_THAT(complete_topology(config).error().message, testing::HasSubstr("catalog-1 shares failure domain"));
+}
+
+TEST(Topology, RejectsADefaultPoolWithoutALibrary) {
+  ClusterConfig config = make_local_topology("/c", {}).value();
+  config.libraries[1].pool = "west";
+  EXPECT_THAT(complete_topology(config).error().message, testing::HasSubstr("tape server is in pool-1"));
+}
+
 TEST(PortReservation, ExcludesOthersUntilReleased) {
   auto reservation = PortReservation::reserve(40, 0).value();
   const int port = reservation->get_first_port();

@@ -212,6 +212,7 @@ def test_inventory_runs_one_cluster_on_three_hosts(make_cluster, tmp_path, has_t
     wait_until(lambda: hosts[1].get_archive_info(["/file"], **options)[0]["locality"] == "DISK_AND_TAPE")
     hosts[0].down()
     assert hosts[2].read_file("/file", **options) == b"content"
+    assert "cannot change from 2 to 3" in run_fta(*command, "host0", "--set", "tape_copies=3", check=False).stderr
     run_fta(*command, "host0", "--wait")
     assert hosts[0].get_node("host0-catalog", True)["detail"] == "standby"
     if has_tls:
