@@ -82,6 +82,7 @@ from another.
 |---|---|---|---|---|
 | ec59747 | 230-232 | 81 | 33,465 | 230: `not_linearizable`, a bulk delete against a move. The others are clean |
 | 18bfba5, with racing clients | 240-242 | 87 | 42,671 | All three: the same race. 241 also: `unreclaimed_space` and `orphan_on_tape` |
+| a8b7d59, with both fixes | 280-282 | 90 | 37,453 | No violation |
 
 - **A bulk delete missed a file that moved between two of its paths.** It reported both as not found, and the file
   survived. This is the first wrong answer in any history. It needs no fault, but a commit that takes tens of
@@ -89,4 +90,5 @@ from another.
 - **A delete under a primary whose clock was 1 h ahead** left its tape with an oldest delete in the future. The status
   showed an age of 0 and no alarm, and 1.8 MB were still dead minutes after the 30 s deadline. Fixed in a8b7d59.
 
-In both runs every catalog ended with one primary and two standbys that had caught up.
+In all three runs every catalog ended with one primary and two standbys that had caught up. The clusters of seeds 260 to
+262 were started, and removed before any client or fault.

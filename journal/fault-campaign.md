@@ -113,6 +113,7 @@ All runs had their clusters on tmpfs, on a 32-core machine whose load average wa
 | 5ba00a2 | 251 | Under load 5.25 with `--faults` | 47 | 29,109 | No violation |
 | df9616a | 262, 263, 265, 266, 268, 269, 271, 272 | Faults of the catalog, machines and cluster; no clock jumps | 281 | 42,668 | No violation |
 | a8b7d59, with the clock fix | 255, 258, 261, 264, 273-276 | Default; six seeds have clock jumps | 421 | 85,810 | No violation |
+| c7c2050 | 283-286 | 90 s | 194 | 44,413 | No violation |
 
 Both defects appeared first [on separate machines](fault-campaign-machines.md#second-series). In no run did a catalog
 member fail to recover. The two runs under load missed the wait gates by up to a factor of three, with the checker's
