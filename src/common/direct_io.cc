@@ -7,6 +7,10 @@
 #include <mutex>
 #include <vector>
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 namespace fta {
 namespace {
 
@@ -59,14 +63,31 @@ void set_direct_mode(const File& file, bool is_direct) {
   ::fcntl(file.get_descriptor(), F_SETFL, is_direct ? O_DIRECT : 0);
 }
 
+size_t get_padding(const char* address, size_t alignment) { return -reinterpret_cast<uintptr_t>(address) % alignment; }
+
+// Only the device reads `target`. Non-temporal stores neither load its lines nor evict the caller's from the cache.
+void copy_bypassing_cache(std::string_view source, char* target) {
+  size_t offset = 0;
+#ifdef __SSE2__
+  offset = source.copy(target, get_padding(target, sizeof(__m128i)));
+  for (; offset + sizeof(__m128i) <= source.size(); offset += sizeof(__m128i)) {
+    _mm_stream_si128(reinterpret_cast<__m128i*>(target + offset),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(source.data() + offset)));
+  }
+  _mm_sfence();
+#endif
+  source.copy(target + offset, source.size() - offset, offset);
+}
+
 }  // namespace
 
 Status DirectWriter::append(std::string_view data) {
   while (!data.empty()) {
     if (buffered_bytes_ == capacity_bytes_) FTA_TRY(make_space());
-    const size_t byte_count = data.copy(buffer_.get() + buffered_bytes_, capacity_bytes_ - buffered_bytes_);
-    buffered_bytes_ += static_cast<int64_t>(byte_count);
-    data.remove_prefix(byte_count);
+    const std::string_view part = data.substr(0, capacity_bytes_ - buffered_bytes_);
+    copy_bypassing_cache(part, buffer_.get() + buffered_bytes_);
+    buffered_bytes_ += std::ssize(part);
+    data.remove_prefix(part.size());
   }
   return {};
 }
@@ -74,8 +95,9 @@ Status DirectWriter::append(std::string_view data) {
 // A stream starts with a private buffer, and holds one pooled buffer plus the one that is being written.
 Status DirectWriter::make_space() {
   if (buffer_ == nullptr) {
-    buffer_ = {static_cast<char*>(std::aligned_alloc(kDirectAlignmentBytes, kPrivateBufferBytes)), std::free};
-    FTA_CHECK(buffer_ != nullptr);
+    // For this size, aligned_alloc would map and unmap memory for every file.
+    char* const memory = new char[kPrivateBufferBytes + kDirectAlignmentBytes];
+    buffer_ = {memory + get_padding(memory, kDirectAlignmentBytes), [memory](char*) { delete[] memory; }};
     capacity_bytes_ = kPrivateBufferBytes;
     return {};
   }

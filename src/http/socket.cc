@@ -32,6 +32,18 @@ void enable_option(int descriptor, int level, int option) {
   setsockopt(descriptor, level, option, &enabled, sizeof enabled);
 }
 
+// On a very short link, a small send buffer still allows 10 GB/s, and spares most of the timers with which BBR paces a
+// large one: see journal/data-path.md. No effect before the handshake.
+void limit_send_buffer(int descriptor) {
+  constexpr uint32_t kMaxRoundTripUs = 50;
+  constexpr int kRequestedBytes = 256 << 10;  // The kernel doubles it.
+  tcp_info state{};
+  socklen_t size = sizeof state;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &state, &size);
+  if (state.tcpi_rtt == 0 || state.tcpi_rtt > kMaxRoundTripUs) return;
+  setsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &kRequestedBytes, sizeof kRequestedBytes);
+}
+
 bool has_event(int descriptor, short events) {
   pollfd request{descriptor, events, 0};
   return poll(&request, 1, 0) > 0;
@@ -81,6 +93,7 @@ Result<std::unique_ptr<Socket>> Socket::connect(const std::string& host, int por
     socklen_t size = sizeof error;
     getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error, &size);
     if (error != 0) return socket->make_failure("connect to", describe_errno(error));
+    limit_send_buffer(descriptor);
     return socket;
   };
   const AddressList addresses = FTA_TRY(resolve_host(host, port));
@@ -103,6 +116,7 @@ Result<std::unique_ptr<Socket>> Socket::listen(const std::string& address, int p
 
 Socket::Socket(int descriptor, std::string peer_name) : descriptor_(descriptor), peer_name_(std::move(peer_name)) {
   enable_option(descriptor_, IPPROTO_TCP, TCP_NODELAY);
+  limit_send_buffer(descriptor_);
 }
 
 Socket::~Socket() {
