@@ -4,6 +4,7 @@
 import argparse
 import contextlib
 import json
+import operator
 import os
 import shutil
 import signal
@@ -30,6 +31,12 @@ HEARTBEAT_WAIT_S = 0.7  # The drives' counters reach the catalog with the heartb
 
 def run_command(*command: object) -> str:
     return subprocess.run([str(part) for part in command], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def run_fio(directory: Path, *options: str) -> Any:
+    """Returns the totals of all jobs."""
+    return json.loads(run_command("fio", "--output-format=json", f"--directory={directory}", "--direct=1", "--bs=4M",
+                                  "--ioengine=libaio", "--iodepth=2", "--group_reporting", *options))["jobs"][0]
 
 
 def get_cpu_s(pids: list[int]) -> float:
@@ -146,13 +153,10 @@ class Benchmark:
     def measure_roofline(self) -> None:
         """Writes as many new files and bytes as the ingest scenario: a cache below the disk favors a shorter run."""
         with self.make_directory() as directory:
-            for mode, runtime_s in (("write", 600), ("read", 3), ("rw", 5)):
-                job = json.loads(run_command(
-                    "fio", "--name=roofline", f"--directory={directory}", f"--rw={mode}", "--direct=1", "--bs=4M",
-                    "--ioengine=libaio", "--iodepth=2", f"--numjobs={REPLICA_COUNT * STREAM_COUNT}",
-                    f"--size={self.scale(2 * GB)}", "--end_fsync=1", "--group_reporting", "--output-format=json",
-                    f"--runtime={runtime_s}"))["jobs"][0]
-                self.record(f"fio.{mode}.gb_per_s", (job["read"]["bw_bytes"] + job["write"]["bw_bytes"]) / GB)
+            for mode, runtime_s in (("write", 600), ("read", 3)):
+                report = run_fio(directory, "--name=roofline", f"--rw={mode}", f"--size={self.scale(2 * GB)}",
+                                 f"--numjobs={REPLICA_COUNT * STREAM_COUNT}", f"--runtime={runtime_s}", "--end_fsync=1")
+                self.record(f"fio.{mode}.gb_per_s", report[mode]["bw_bytes"] / GB)
         port = find_free_port()
         with run_server(["iperf3", "--server", "--bind=127.0.0.1", f"--port={port}"]):
             report = json.loads(run_command("iperf3", "--client=127.0.0.1", f"--port={port}", "--time=1", "--json"))
@@ -211,6 +215,7 @@ class Benchmark:
         with self.start_cluster(drives=12, mount_s=0.2, unmount_s=0.2, full_locate_s=0.2, buffer_capacity_bytes="4GB",
                                 recall_floor_fraction=0.35) as cluster, ThreadPoolExecutor() as executor:
             cluster.run_fta("drive", "up", "--all")
+            unloaded_bytes = get_device_bytes(self.directory)[1]
             options = {"file_bytes": "250MB", "put_streams": 2}
             self.run_streams(cluster, put_count=12, wait_for_archive=True, **options)
             drop_page_cache(cluster.directory)
@@ -219,17 +224,31 @@ class Benchmark:
                                    max_recall_bytes="2GB", **options)
             time.sleep(2)
             initial_counters = read_counters(cluster)
-            start_s, initial_bytes = time.monotonic(), sum(get_device_bytes(self.directory)[:2])
+            start_s, initial_bytes = time.monotonic(), get_device_bytes(self.directory)
             time.sleep(5)
             counters = read_counters(cluster, initial_counters)
             window_s = time.monotonic() - start_s
-            device_bytes = sum(get_device_bytes(self.directory)[:2]) - initial_bytes
+            read_bytes, written_bytes, _ = map(operator.sub, get_device_bytes(self.directory), initial_bytes)
             load.result()
             moved_bytes = sum(counters[f"{medium}_{verb}_bytes"] for medium in ("buffer", "tape")
                               for verb in ("read", "written"))
             self.record("mixed.moved.gb_per_s", moved_bytes / window_s / GB)
-            self.record("mixed.device.gb_per_s", device_bytes / window_s / GB)
+            self.record("mixed.device.gb_per_s", (read_bytes + written_bytes) / window_s / GB)
             cluster.run_fta("audit")
+        if written_bytes > 0:
+            self.measure_mixed_roofline(initial_bytes[1] - unloaded_bytes, read_bytes, written_bytes)
+
+    def measure_mixed_roofline(self, preload_bytes: int, read_bytes: int, written_bytes: int) -> None:
+        """Repeats the device's work with fio: `preload_bytes` of writes, then the reads and writes of the window."""
+        with self.make_directory() as directory:
+            old_files = ["--name=old", f"--size={preload_bytes // STREAM_COUNT}"]
+            run_fio(directory, f"--numjobs={STREAM_COUNT}", *old_files, "--rw=write", "--end_fsync=1")
+            report = run_fio(directory, f"--numjobs={STREAM_COUNT}", *old_files, "--rw=read",
+                             f"--io_size={read_bytes // STREAM_COUNT}", "--name=new", "--rw=write",
+                             f"--size={written_bytes // STREAM_COUNT}")
+            runtime_s = max(report[mode]["runtime"] for mode in ("read", "write")) / 1000
+            moved_bytes = sum(report[mode]["io_bytes"] for mode in ("read", "write"))
+            self.record("mixed.fio.gb_per_s", moved_bytes / runtime_s / GB)
 
     def measure_drives(self) -> None:
         """Divides by the time spent on transfers and on waits for data or the catalog."""
@@ -265,20 +284,25 @@ class Benchmark:
         with self.start_cluster() as cluster:
             size = self.scale(20e6)
             self.run_streams(cluster, file_bytes=size, put_streams=STREAM_COUNT, put_count=50)
-            for stalled_count in (0, 100):
+            rates: dict[int, list[float]] = {0: [], 100: []}
+            retry_count = 0
+            for stalled_count in (0, 0, 100, 100, 0, 0, 100):  # A warm-up, then an order that offsets a drift.
                 with contextlib.ExitStack() as stack:
                     for index in range(stalled_count):
                         stack.enter_context(open_stalled_transfer(cluster, index, size))
                     report = self.run_streams(cluster, file_bytes=size, existing_count=50, duration_s=2,
                                               put_streams=450, put_count=450, get_streams=450)
                 moved_bytes = sum(operation["bytes"] for operation in report["operations"].values())
-                self.record(f"clients.stalled_{stalled_count}.gb_per_s", moved_bytes / report["elapsed_s"] / GB)
-                self.record(f"clients.stalled_{stalled_count}.retry_count", sum(report["retry_counts"].values()))
+                rates[stalled_count].append(moved_bytes / report["elapsed_s"] / GB)
+                retry_count += sum(report["retry_counts"].values())
                 put_count = report["operations"]["put"]["count"]
                 cluster.run_fta("rm", *(f"/stream/{50 + index}" for index in range(put_count)))
                 while json.loads(cluster.run_fta("status", "--json"))["buffer"]["used_bytes"] > 2 * 50 * size:
                     time.sleep(0.1)
-                os.sync()
+                wait_for_discards(self.directory)
+            for stalled_count, values in rates.items():
+                self.record(f"clients.stalled_{stalled_count}.gb_per_s", sum(values[-3:]) / 3)
+            self.record("clients.retry_count", retry_count)
             self.record("clients.peak_resident_mib", max(cluster.get_peak_resident_bytes().values()) / 2**20)
 
     def measure_cli(self) -> None:
@@ -286,7 +310,8 @@ class Benchmark:
         with self.start_cluster() as cluster, self.make_directory(Path("/dev/shm")) as local:
             block, block_count = os.urandom(16 << 20), self.scale(3 * GB) >> 24
             with (local / "source").open("wb") as file:
-                file.writelines([block] * block_count)
+                elapsed_s = time_call(lambda: file.writelines([block] * block_count))
+            self.record("cli.local_write.gb_per_s", len(block) * block_count / elapsed_s / GB)
             for name, arguments in (("put", ["put", f"{local}/source", "/file"]),
                                     ("get", ["get", "/file", f"{local}/copy"])):
                 elapsed_s = time_call(lambda: cluster.run_fta(*arguments))
