@@ -82,7 +82,8 @@ struct ListDirectory {
   std::string after_name;
   int limit = 2000;
   bool is_names_only = false;  // Fills only `name` and `is_directory`, and reads no file's state.
-  FTA_FIELDS(ListDirectory, path, after_name, limit, is_names_only)
+  uint16_t skip_count = 0;     // Omits that many entries after `after_name`.
+  FTA_FIELDS(ListDirectory, path, after_name, limit, is_names_only, skip_count)
 };
 
 struct UploadOutcome {

@@ -85,8 +85,7 @@ class TreeDownload {
         tree_(tree),
         job_count_(job_count),
         get_local_path_(std::move(get_local_path)),
-        batch_(batch),
-        call_options_(session.make_transfer_options(batch.get_progress())) {}
+        batch_(batch) {}
 
   Status run_download() {
     std::vector<std::string> online_paths;
@@ -140,7 +139,8 @@ class TreeDownload {
       const auto file = std::ranges::lower_bound(tree_.files, paths[index], {}, &RemoteFile::path);
       FTA_CHECK(file != tree_.files.end() && file->path == paths[index]);
       Status status = batch_.run_transfer(file->path, file->size, [&](const auto& set_offset) -> Result<bool> {
-        FTA_TRY(download_file(session_.client, *file, get_local_path_(file->path), call_options_, set_offset));
+        const client::CallOptions options = session_.make_transfer_options(batch_.get_progress(), file->size);
+        FTA_TRY(download_file(session_.client, *file, get_local_path_(file->path), options, set_offset));
         return true;
       });
       if (status || status.error().code != ErrorCode::not_on_disk) return status;
@@ -155,7 +155,6 @@ class TreeDownload {
   const int job_count_;
   const std::function<fs::path(const std::string&)> get_local_path_;
   TransferBatch& batch_;
-  const client::CallOptions call_options_;
   std::mutex mutex_;
   std::vector<std::string> offline_paths_;
 };

@@ -150,9 +150,9 @@ Status put_files(const Session& session, const TransferOptions& options) {
   int64_t total_bytes = 0;
   for (const LocalFile& file : tree.files) total_bytes += file.size;
   TransferBatch batch(session, tree.files.size(), total_bytes);
-  const client::CallOptions call_options = session.make_transfer_options(batch.get_progress());
   const Status outcome = run_in_parallel(tree.files.size(), options.job_count, [&](size_t index) {
     const LocalFile& file = tree.files[index];
+    const client::CallOptions call_options = session.make_transfer_options(batch.get_progress(), file.size);
     return batch.run_transfer(file.path, file.size, [&](const auto& set_offset) {
       return upload_file(session.client, file, options.may_replace, skips_identical, call_options, set_offset);
     });

@@ -14,7 +14,8 @@ constexpr double kMaxPollIntervalS = 10;
 
 }  // namespace
 
-client::CallOptions Session::make_transfer_options(Progress& progress) const {
+client::CallOptions Session::make_transfer_options(Progress& progress, int64_t file_size) const {
+  constexpr int64_t kMaxSmallFileBytes = 64 << 10;  // Larger files need the bandwidth of several nodes.
   const double transfer_timeout_s = timeout_s.value_or(kDefaultTransferTimeoutS);
   const auto report = [&progress, transfer_timeout_s](const Error& error, int attempt_index) {
     if (attempt_index == kUnreportedAttemptCount && error.is_retryable()) {
@@ -25,7 +26,8 @@ client::CallOptions Session::make_transfer_options(Progress& progress) const {
     }
     return true;
   };
-  return {.timeout_s = transfer_timeout_s, .on_attempt_error = report};
+  return {
+      .timeout_s = transfer_timeout_s, .on_attempt_error = report, .shares_endpoint = file_size <= kMaxSmallFileBytes};
 }
 
 Status Session::wait_until(std::string_view description, const std::function<Result<bool>()>& poll) const {

@@ -15,7 +15,7 @@ struct Session {
   std::optional<double> timeout_s;  // --timeout.
 
   // Options for an upload or a download, which retries for longer than other calls and reports why it waits.
-  client::CallOptions make_transfer_options(Progress& progress) const;
+  client::CallOptions make_transfer_options(Progress& progress, int64_t file_size = INT64_MAX) const;
 
   // Calls `poll` at growing intervals until it returns true. Fails with `timeout` after --timeout, if that is set.
   Status wait_until(std::string_view description, const std::function<Result<bool>()>& poll) const;

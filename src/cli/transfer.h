@@ -15,7 +15,7 @@ struct TransferOptions {
   bool is_recursive = false;
   bool may_replace = false;
   bool waits_for_archive = false;
-  int job_count = 64;
+  int job_count = 128;
 };
 
 Status put_files(const Session& session, const TransferOptions& options);

@@ -6,11 +6,14 @@
 #include "client/transport.h"
 #include "common/config.h"
 #include "common/file.h"
+#include "common/parallel.h"
 
 namespace fta::client {
 namespace {
 
 constexpr size_t kMaxBulkBytes = 16 << 20;  // Of the paths in one request; with escapes, within the server's limit.
+constexpr size_t kMaxParallelPageCount = 8;
+constexpr int kPageOverlapCount = 16;  // Tolerates that many concurrent deletes between two pages of a listing.
 constexpr double kAuditTimeoutS = 7 * 86'400;
 
 struct ClusterFile {
@@ -95,11 +98,27 @@ Result<catalog::Entry> Client::get_entry(const std::string& path, const CallOpti
 
 Status Client::list_directory(const std::string& path, const std::function<Status(const catalog::Entry&)>& visit,
                               const CallOptions& options, bool is_names_only) {
-  for (catalog::ListDirectory request{.path = path, .is_names_only = is_names_only};;) {
-    const auto entries = FTA_TRY(call<std::vector<catalog::Entry>>(kListTarget, request, options));
-    for (const catalog::Entry& entry : entries) FTA_TRY(visit(entry));
-    if (std::ssize(entries) < request.limit) return {};
-    request.after_name = entries.back().name;
+  const catalog::ListDirectory first_request{.path = path, .is_names_only = is_names_only};
+  std::string last_name;
+  for (size_t page_count = 1;; page_count = std::min(2 * page_count, kMaxParallelPageCount)) {
+    std::vector<std::vector<catalog::Entry>> pages(page_count);
+    FTA_TRY(run_in_parallel(page_count, static_cast<int>(page_count), [&](size_t index) -> Status {
+      catalog::ListDirectory request = first_request;
+      request.after_name = last_name;
+      request.skip_count = index * (request.limit - kPageOverlapCount);
+      pages[index] = FTA_TRY(call<std::vector<catalog::Entry>>(kListTarget, request, options));
+      return {};
+    }));
+    for (const auto& page : pages) {
+      // Each page has its own snapshot. One that does not overlap its predecessor may have skipped entries.
+      if (&page != &pages.front() && (page.empty() || page.front().name > last_name)) break;
+      for (const catalog::Entry& entry : page) {
+        if (entry.name <= last_name) continue;
+        FTA_TRY(visit(entry));
+        last_name = entry.name;
+      }
+      if (std::ssize(page) < first_request.limit) return {};
+    }
   }
 }
 

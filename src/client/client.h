@@ -41,6 +41,9 @@ struct CallOptions {
   std::stop_token stop;             // Ends the call with `cancelled` between attempts.
   // Sees the error of each failed attempt, on the calling thread. Returning false ends the call with that error.
   std::function<bool(const Error& error, int attempt_index)> on_attempt_error;
+  // Calls rotate over the endpoints, but those with this flag share one until it fails. A node batches its catalog
+  // calls, so many small transfers cost less on one node.
+  bool shares_endpoint = false;
 };
 
 struct Upload {

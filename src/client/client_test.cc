@@ -108,6 +108,13 @@ TEST_F(ClientTest, UploadDetectsAnotherStoredChecksum) {
   EXPECT_EQ(upload_text().error().code, ErrorCode::digest_mismatch);
 }
 
+TEST_F(ClientTest, CallsShareAnEndpointUntilItFails) {
+  script_ = {store_content(), store_content(), answer_with_error(ErrorCode::buffer_full), store_content()};
+  for (int index = 0; index < 4; ++index) ASSERT_TRUE(upload_text({.shares_endpoint = true}));
+  const std::vector<std::string> hosts = get_header_values("Host");
+  EXPECT_THAT(hosts, ElementsAre(hosts[0], hosts[0], hosts[0], testing::Ne(hosts[0]), hosts[3]));
+}
+
 TEST_F(ClientTest, PermanentErrorIsNotRetried) {
   script_ = {answer_with_error(ErrorCode::permission_denied), store_content()};
   EXPECT_EQ(upload_text().error().code, ErrorCode::permission_denied);
@@ -143,6 +150,30 @@ TEST_F(ClientTest, RedirectDoesNotReceiveTheToken) {
   script_ = {[=](http::Exchange& exchange) { return exchange.send_response(redirect); }, serve_content(content_, "1")};
   EXPECT_TRUE(download_text() == content_);
   EXPECT_THAT(get_header_values("Authorization"), ElementsAre("Bearer secret", ""));
+}
+
+TEST_F(ClientTest, ListingReturnsEachUnchangedEntryOnceWhileOthersChange) {
+  constexpr int kNameCount = 60'001;
+  std::atomic<int> request_count = 0;
+  // Each request sees the even names, and another fraction of the odd names.
+  script_ = {[&](http::Exchange& exchange) -> Status {
+    const auto request = FTA_TRY(exchange.read_json<catalog::ListDirectory>());
+    const int odd_name_period = std::array{999, 1001, 1, 997, kNameCount}[request_count++ % 5];
+    std::vector<catalog::Entry> page;
+    int index = request.after_name.empty() ? 0 : std::stoi(request.after_name) + 1;
+    for (int skip_count = request.skip_count; index < kNameCount && std::ssize(page) < request.limit; ++index) {
+      if (index % 2 == 1 && index % odd_name_period != 0) continue;
+      if (skip_count-- <= 0) page.push_back({.name = fmt::format("{:05}", index)});
+    }
+    return exchange.respond_json(page);
+  }};
+  std::vector<int> indexes;
+  ASSERT_TRUE(client_->list_directory("/", [&](const catalog::Entry& entry) -> Status {
+    indexes.push_back(std::stoi(entry.name));
+    return {};
+  }));
+  EXPECT_EQ(std::ranges::adjacent_find(indexes, std::greater_equal()), indexes.end());
+  EXPECT_EQ(std::ranges::count(indexes, 0, [](int index) { return index % 2; }), kNameCount / 2 + 1);
 }
 
 TEST(SplitPaths, RespectsTheLimitsOnCountAndBytes) {

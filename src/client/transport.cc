@@ -42,6 +42,7 @@ Transport::Transport(ClientOptions options)
     : options_(std::move(options)),
       http_client_({.io_timeout_s = options_.attempt_timeout_s, .tls_ca_file = options_.ca_file}),
       next_endpoint_index_(draw_fraction() * options_.endpoints.size()),
+      shared_endpoint_index_(next_endpoint_index_.load()),
       avoided_until_s_(options_.endpoints.size()) {
   FTA_CHECK(!options_.endpoints.empty());
 }
@@ -65,9 +66,10 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
   const double timeout_s = options.timeout_s.value_or(options_.timeout_s);
   const int immediate_count = timeout_s > 0 ? std::min<int>(kImmediateAttemptCount, options_.endpoints.size()) : 1;
   double deadline_s = get_monotonic_s() + timeout_s;
-  size_t endpoint_index = next_endpoint_index_++;
-  for (int index = 0;; ++index) {
-    endpoint_index = select_endpoint(endpoint_index + 1);
+  size_t endpoint_index = options.shares_endpoint ? shared_endpoint_index_.load() : next_endpoint_index_++;
+  for (int index = 0;; ++index, ++endpoint_index) {
+    endpoint_index = select_endpoint(endpoint_index);
+    if (options.shares_endpoint) shared_endpoint_index_ = endpoint_index;
     Attempt attempt{.request = request, .index = index};
     attempt.request.url.insert(0, options_.endpoints[endpoint_index]);
     if (timeout_s > 0 && (kind == CallKind::quick || kind == CallKind::mutation)) {

@@ -45,6 +45,7 @@ class Transport {
   const ClientOptions options_;
   const http::Client http_client_;
   std::atomic<size_t> next_endpoint_index_;
+  std::atomic<size_t> shared_endpoint_index_;
   std::vector<std::atomic<double>> avoided_until_s_;  // By endpoint.
 };
 

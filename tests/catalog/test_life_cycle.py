@@ -142,6 +142,9 @@ def test_protected_directory_refuses_every_removal(catalog):
         assert outcome["error_code"] == "protected_directory"
     entries = catalog.require("list_directory", path="/", after_name="", limit=9)
     assert [entry["name"] for entry in entries] == ["0", "a"]
+    for skip_count in range(4):
+        page = catalog.require("list_directory", path="/", after_name="", limit=9, skip_count=skip_count)
+        assert page == entries[skip_count:]
 
 
 def test_expiry_revokes_mounts_and_uploads_and_orders_copies(catalog):

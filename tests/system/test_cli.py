@@ -241,7 +241,7 @@ def test_stage_of_a_directory_is_one_request(shared_cluster):
 
 
 def test_listing_spans_pages(shared_cluster, tmp_path):
-    names = sorted(f"f{index}" for index in range(2100))
+    names = sorted(f"f{index}" for index in range(4100))
     shared_cluster.run_fta("put", "-r", write_tree(tmp_path, dict.fromkeys(names, 0)), "/pages")
     assert list_names(shared_cluster, "/pages") == names
     page = shared_cluster.request("POST", "/api/files/usage", json={"path": "/pages", "limit": 7}).json()

@@ -47,6 +47,10 @@ DECLARE
 BEGIN
   IF directory_id IS NULL THEN RETURN fail_not_found(request->>'path'); END IF;
   IF is_file_id(directory_id) THEN RETURN fail('not_a_directory', request->>'path' || ' is a file'); END IF;
+  IF (request->>'skip_count')::int > 0 THEN
+    after_name := (SELECT name FROM entries WHERE parent_id = directory_id AND name > after_name
+                   ORDER BY name OFFSET (request->>'skip_count')::int - 1 LIMIT 1);
+  END IF;
   IF (request->'is_names_only')::boolean THEN
     RETURN to_jsonb(ARRAY(SELECT jsonb_build_object('name', name, 'is_directory', is_directory) FROM entries
                           WHERE parent_id = directory_id AND name > after_name ORDER BY name LIMIT (request->>'limit')::int));
