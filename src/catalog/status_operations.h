@@ -104,7 +104,8 @@ struct ClusterStatus {
 struct GetStatus {
   FTA_OPERATION(get_status, single, ClusterStatus)
   double reclaim_deadline_s = 0;
-  FTA_FIELDS(GetStatus, reclaim_deadline_s)
+  std::vector<std::string> catalog_member_names;  // An alarm is raised unless all but one stream from the primary.
+  FTA_FIELDS(GetStatus, reclaim_deadline_s, catalog_member_names)
 };
 
 // Payload bytes of the files that entered, and that left, the set of unarchived files.

@@ -15,6 +15,18 @@ def get_status(cluster):
     return cluster.run_fta_json("status")
 
 
+@pytest.mark.settings(catalog_members=3)
+def test_absent_catalog_member_raises_an_alarm(cluster):
+    def list_messages():
+        return [alarm["message"] for alarm in get_status(cluster)["alarms"] if "catalog members" in alarm["message"]]
+    wait_until(lambda: not list_messages())
+    name = cluster.wait_for_leader("catalog")
+    cluster.kill(name)
+    wait_until(lambda: any(message.startswith("2 of 3 catalog members") for message in list_messages()))
+    cluster.start(name)
+    wait_until(lambda: not list_messages())
+
+
 def get_wait_codes(cluster, path):
     return {reason["job"]: reason["code"] for reason in cluster.run_fta_json("explain", path)}
 

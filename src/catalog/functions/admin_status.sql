@@ -74,13 +74,17 @@ BEGIN
 END $$;
 
 -- The scheduler knows pools only by id, so a message that starts with "pool ID " gets the pool's name instead.
-CREATE FUNCTION get_alarms() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION get_alarms(member_names text[] DEFAULT '{}') RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_agg(alarm ORDER BY source, message) FROM (
     SELECT name source, coalesce((SELECT regexp_replace(message, '\d+', name) FROM pools
                                   WHERE starts_with(message, format('pool %s ', pool_id))), message) message
     FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
     UNION ALL SELECT name, 'the node is down' FROM nodes WHERE NOT (is_alive OR is_draining OR is_removed)
+    UNION ALL SELECT 'cluster', format('%s of %s catalog members replicate; see `fta cluster status` on their machines',
+                                       count(DISTINCT application_name) + 1, cardinality(member_names))
+    FROM pg_stat_replication WHERE application_name = ANY (member_names)
+    HAVING count(DISTINCT application_name) + 1 < cardinality(member_names)
     UNION ALL SELECT 'cluster', 'no scheduler is leading, so no tape is mounted and nothing is purged'
     FROM scheduler_state WHERE get_time() - ticked_at_s > 10) alarm);
 END $$;
@@ -91,7 +95,8 @@ DECLARE
                      FROM (SELECT key, sum(value::numeric) total FROM incarnations, jsonb_each(report->'counters') GROUP BY key) totals);
 BEGIN
   RETURN jsonb_build_object(
-    'now_s', get_time(), 'counters', counters, 'alarms', get_alarms(), 'buffer', get_buffer_status(), 'tape', get_tape_status(counters),
+    'now_s', get_time(), 'counters', counters, 'buffer', get_buffer_status(), 'tape', get_tape_status(counters),
+    'alarms', get_alarms(to_text_array(request->'catalog_member_names')),
     'queues', (
       SELECT jsonb_build_object(
         'archive_jobs', sum(job_count) FILTER (WHERE kind <> 'recall'), 'archive_bytes', sum(byte_count) FILTER (WHERE kind <> 'recall'),
