@@ -1,8 +1,8 @@
 // The shape of a catalog operation.
 //
 // An operation is a struct whose fields are the JSON argument of the SQL function fta.NAME(jsonb), and whose Response
-// is that function's result. Each call is one replicated transaction (R1) and is safe to repeat (R2). Times that end in
-// _at_s are Unix seconds on the catalog's clock.
+// is that function's result. Each call is one transaction, replicated (R1) unless its lane says otherwise, and is safe
+// to repeat (R2). Times that end in _at_s are Unix seconds on the catalog's clock.
 #pragma once
 
 #include "common/fields.h"
@@ -15,6 +15,10 @@ enum class Lane {
   single,   // One transaction per call.
   bulk,     // One transaction per call, on at most half the connections. For requests with user-sized lists.
   control,  // Never waits for a connection, and has a short attempt timeout. For leases.
+  // Like `control`, but with the usual timeout, and a failover can undo the commit: it does not wait for the standby.
+  // Only for a caller that acts on nothing outside the catalog. R1 holds, because the WAL is ordered: whoever reads the
+  // change commits after it. While no replicated commit succeeds, this lane waits for the standby like the others.
+  unreplicated,
 };
 
 struct Empty {

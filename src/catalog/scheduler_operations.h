@@ -62,13 +62,14 @@ struct SchedulerView {
   std::vector<DriveInfo> drives;  // Always complete.
   std::vector<TapeInfo> tapes;
   std::vector<QueueSummary> queues;
-  FTA_FIELDS(SchedulerView, tick, is_snapshot, now_s, drives, tapes, queues)
+  double purge_lag_s = 0;  // The age of the delete that the purge is working on, or zero.
+  FTA_FIELDS(SchedulerView, tick, is_snapshot, now_s, drives, tapes, queues, purge_lag_s)
 };
 
 // Folds the writers' deltas into the summaries. Returns a snapshot unless `last_tick` is the latest tick. Call it
 // several times a second, from one thread: status counts and pin budgets depend on it too.
 struct GetSchedulerView {
-  FTA_OPERATION(get_scheduler_view, single, SchedulerView)
+  FTA_OPERATION(get_scheduler_view, unreplicated, SchedulerView)
   Term term;
   int64_t last_tick = 0;
   FTA_FIELDS(GetSchedulerView, term, last_tick)
@@ -95,7 +96,7 @@ constexpr int64_t kSmallRequestFileCount = 10;
 
 // A decision that no longer applies is skipped; the next view shows what took effect.
 struct ApplyDecisions {
-  FTA_OPERATION(apply_decisions, single, Empty)
+  FTA_OPERATION(apply_decisions, unreplicated, Empty)
   Term term;
   std::vector<MountDecision> mounts;
   std::vector<MountId> stopped_mount_ids;

@@ -11,6 +11,25 @@ namespace {
 
 constexpr double kMinProbeTimeoutS = 2;
 constexpr double kMaxRetryDelayS = 0.1;
+// How long after a replicated commit Lane::unreplicated skips the wait. The leader's uptime, which expires pins and
+// idempotency keys, must not advance while clients cannot commit.
+constexpr double kUnreplicatedWindowS = 1;
+
+// The transaction id is not recorded as seen, because the next primary may not have it (R7).
+Result<json::array> execute_unreplicated(Connection& connection, const std::string& function,
+                                         const std::string& requests, const AbandonCheck& should_abandon) {
+  const std::string text = FTA_TRY(connection.execute_sql("SELECT fta.execute_unreplicated($1, $2)",
+                                                          {function.c_str(), requests.c_str()}, should_abandon));
+  json::array responses = std::move(FTA_TRY(parse_json(text)).as_array());
+  responses.erase(responses.begin());
+  return responses;
+}
+
+Lane get_connection_group(Lane lane) {
+  return lane == Lane::control || lane == Lane::unreplicated ? lane : Lane::single;
+}
+
+bool is_connection_limited(Lane lane) { return get_connection_group(lane) == Lane::single; }
 
 }  // namespace
 
@@ -70,9 +89,13 @@ Result<json::array> Transport::attempt_batch(const std::string& function, Lane l
                                              double deadline_s) {
   PooledConnection pooled = FTA_TRY(acquire_connection(lane, deadline_s));
   if (lane == Lane::control) deadline_s = std::min(deadline_s, get_monotonic_s() + probe_timeout_s_);
-  Result<json::array> responses = execute_batch(*pooled.connection, function, requests, [&] {
+  const AbandonCheck should_abandon = [&] {
     return is_shut_down_ || pooled.member_index != primary_index_ || get_monotonic_s() > deadline_s;
-  });
+  };
+  const bool is_replicated = lane != Lane::unreplicated || get_monotonic_s() > replicated_at_s_ + kUnreplicatedWindowS;
+  Result<json::array> responses = is_replicated
+                                      ? execute_batch(*pooled.connection, function, requests, should_abandon)
+                                      : execute_unreplicated(*pooled.connection, function, requests, should_abandon);
   if (!pooled.connection->is_reusable()) {
     // The member's other connections are suspect too. New ones look for the primary, starting with the next member.
     const std::lock_guard lock(mutex_);
@@ -105,6 +128,7 @@ Result<json::array> Transport::execute_batch(Connection& connection, const std::
   }
   json::array responses = std::move(FTA_TRY(parse_json(text)).as_array());
   advance_position({.transaction_id = responses.front().as_int64()});
+  replicated_at_s_ = get_monotonic_s();
   responses.erase(responses.begin());
   return responses;
 }
@@ -124,15 +148,15 @@ Result<Transport::PooledConnection> Transport::acquire_connection(Lane lane, dou
     std::unique_lock lock(mutex_);
     const int limit = std::max(2, config_.settings.catalog_connections);
     const bool is_admitted = released_.wait_for(lock, Seconds(deadline_s - get_monotonic_s()), [&] {
-      return is_shut_down_ || lane == Lane::control ||
+      return is_shut_down_ || !is_connection_limited(lane) ||
              (active_count_ < limit && (lane != Lane::bulk || bulk_count_ < limit / 2));
     });
     if (is_shut_down_) return make_error(ErrorCode::unavailable, "the process is stopping");
     if (!is_admitted) return make_error(ErrorCode::unavailable, "all {} connections are busy", limit);
-    active_count_ += static_cast<int>(lane != Lane::control);
+    active_count_ += static_cast<int>(is_connection_limited(lane));
     bulk_count_ += static_cast<int>(lane == Lane::bulk);
-    const auto idle = std::ranges::find(idle_connections_.rbegin(), idle_connections_.rend(), lane == Lane::control,
-                                        &PooledConnection::is_control);
+    const auto idle = std::ranges::find(idle_connections_.rbegin(), idle_connections_.rend(),
+                                        get_connection_group(lane), &PooledConnection::group);
     if (idle != idle_connections_.rend()) {
       PooledConnection pooled = std::move(*idle);
       idle_connections_.erase(std::next(idle).base());
@@ -154,10 +178,10 @@ Result<Transport::PooledConnection> Transport::acquire_connection(Lane lane, dou
 
 void Transport::release_connection(Lane lane, PooledConnection pooled) {
   const std::lock_guard lock(mutex_);
-  active_count_ -= static_cast<int>(lane != Lane::control);
+  active_count_ -= static_cast<int>(is_connection_limited(lane));
   bulk_count_ -= static_cast<int>(lane == Lane::bulk);
   if (pooled.connection && pooled.connection->is_reusable() && pooled.member_index == primary_index_) {
-    pooled.is_control = lane == Lane::control;
+    pooled.group = get_connection_group(lane);
     idle_connections_.push_back(std::move(pooled));
   }
   released_.notify_all();

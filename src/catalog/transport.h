@@ -35,8 +35,9 @@ class Transport {
   struct PooledConnection {
     std::unique_ptr<Connection> connection;
     size_t member_index = 0;
-    // Each backend plans every statement that it runs. Those of the control lane run only that lane's few.
-    bool is_control = false;
+    // Each backend plans every statement that it runs. Those of the control and unreplicated lanes run only
+    // their own few.
+    Lane group = Lane::single;
   };
 
   Result<json::array> attempt_batch(const std::string& function, Lane lane, const std::string& requests,
@@ -58,13 +59,14 @@ class Transport {
   std::vector<std::map<std::string, std::string>> members_;  // Connection parameters.
   std::atomic<bool> is_shut_down_ = false;
   std::atomic<bool> is_migrated_ = false;
+  std::atomic<double> replicated_at_s_ = 0;  // When a replicated commit last returned.
   std::atomic<size_t> primary_index_ = 0;    // The member that last confirmed a new connection's check.
   std::atomic<size_t> candidate_index_ = 0;  // The member to try first.
 
   mutable std::mutex mutex_;
   std::condition_variable released_;
   std::vector<PooledConnection> idle_connections_;
-  int active_count_ = 0;  // Without the control lane.
+  int active_count_ = 0;  // Without the control and unreplicated lanes.
   int bulk_count_ = 0;
   CatalogPosition position_;
   SearchLimiter search_limiter_;

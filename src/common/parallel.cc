@@ -8,12 +8,15 @@
 
 namespace fta {
 
-Status run_in_parallel(size_t count, int thread_count, const std::function<Status(size_t)>& run) {
+Status run_in_parallel(size_t count, int thread_count, const std::function<Status(size_t)>& run,
+                       const std::function<bool()>& should_stop) {
   std::atomic<size_t> next_index = 0;
   std::once_flag failure_flag;
   Status outcome;
   const auto work = [&] {
-    for (size_t index = next_index++; index < count; index = next_index++) {
+    while (!should_stop || !should_stop()) {
+      const size_t index = next_index++;
+      if (index >= count) break;
       const Status status = run(index);
       if (status) continue;
       next_index = count;

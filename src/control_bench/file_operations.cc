@@ -12,7 +12,7 @@ constexpr int64_t kUnbounded = std::numeric_limits<int64_t>::max();
 constexpr int kPutIntervalCount = 10;
 constexpr int kPutDatasetCount = 20;
 constexpr int kDeleteClientCount = 3;
-constexpr int kProbeThreadCount = 16;
+constexpr int kProbeThreadCount = 128;  // A PUT waits for a thread only once a PUT and a GET take over a second.
 constexpr double kProbeRatePerS = 100;
 
 std::string make_unique_directory(std::string_view prefix) {
@@ -28,11 +28,9 @@ class Latencies {
     latencies_s_.push_back(latency_s);
   }
 
-  void print_p99(const std::string& name) {
+  void print_percentiles(const std::string& name) {
     const std::lock_guard lock(mutex_);
-    if (latencies_s_.empty()) return;
-    std::ranges::sort(latencies_s_);
-    print_figure(name + "_p99_ms", 1000 * latencies_s_[latencies_s_.size() * 99 / 100]);
+    print_percentiles_ms(name, latencies_s_);
   }
 
  private:
@@ -64,8 +62,8 @@ Status probe_latencies(const Run& run, const std::string& name, const std::funct
   Status status = activity();
   finished.request_stop();
   if (const Error error = probes.get().error(); error.code != ErrorCode::cancelled) return tl::unexpected(error);
-  put_latencies.print_p99(name + "_put");
-  get_latencies.print_p99(name + "_get");
+  put_latencies.print_percentiles(name + "_put");
+  get_latencies.print_percentiles(name + "_get");
   return status;
 }
 
@@ -97,7 +95,7 @@ Status measure_lookups(const Run& run, const FileSets& sets) {
   };
   const double window_s = run.options.window_s / 3;
   FTA_TRY(run_tasks(run, 1, kUnbounded, look_up, window_s / 3));
-  latencies.print_p99("lookup_one_client");
+  latencies.print_percentiles("lookup_one_client");
   const int64_t count = FTA_TRY(run_tasks(run, run.options.client_count, kUnbounded, look_up, window_s));
   print_figure("lookups_per_s", static_cast<double>(count) / window_s);
   return {};
@@ -128,7 +126,7 @@ Status measure_puts(const Run& run) {
                  static_cast<double>(archived_count) / (get_monotonic_s() - interval_start_s));
   }
   print_figure("put_acknowledged_per_s", static_cast<double>(file_count) / (get_monotonic_s() - start_s));
-  latencies.print_p99("put");
+  latencies.print_percentiles("put");
   FTA_TRY(wait_for_zero(run, [](const auto& status) { return status.buffer.unarchived_files; }));
   print_figure("put_archived_per_s", static_cast<double>(file_count) / (get_monotonic_s() - start_s));
   constexpr int64_t kCheckFileCount = 10'000;

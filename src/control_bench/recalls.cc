@@ -3,7 +3,9 @@
 #include "bench/operator_actions.h"
 #include "cluster/cluster.h"
 #include "common/clock.h"
+#include "common/tick_report.h"
 #include "control_bench/measures.h"
+#include "http/client.h"
 
 namespace fta::control_bench {
 namespace {
@@ -11,24 +13,52 @@ namespace {
 constexpr double kWarmUpS = 3;  // After the first tapes are loaded.
 constexpr size_t kReadBackStride = 50;
 
-// The cumulative counts of the leader's ticks, by upper bound of their duration.
-using TickHistogram = std::map<double, double>;
+using Ticks = std::vector<TickDurations>;
 
-Result<TickHistogram> scrape_ticks(const Run& run) {
-  TickHistogram histogram;
-  for (const auto& sample :
-       FTA_TRY(scrape_metric(run, Role::scheduler, R"(fta_scheduler_tick_seconds_bucket{step="total",le=")"))) {
-    histogram[std::stod(sample.first)] += sample.second;
-  }
-  return histogram;
+Result<Ticks> fetch_ticks(const Run& run, const NodeConfig& scheduler) {
+  const client::ClientOptions options = FTA_TRY(client::load_client_options(run.directory));
+  const std::string token = FTA_TRY(run.authority.create_token({.subject = "fta-bench", .scopes = "fta.internal"}));
+  return http::Client({.bearer_token = token, .tls_ca_file = options.ca_file})
+      .send_json<Ticks>({.method = "POST", .url = get_node_url(run.config, scheduler) + kTicksPath}, catalog::Empty{});
 }
 
-double get_p99_bound_s(TickHistogram before, const TickHistogram& after) {
-  if (after.empty()) return bench::kNever;
-  const double tick_count = after.rbegin()->second - before[bench::kNever];
-  return std::ranges::find_if(
-             after, [&](const auto& bucket) { return bucket.second - before[bucket.first] >= 0.99 * tick_count; })
-      ->first;
+// Returns each tick of the schedulers once. Not thread-safe.
+class TickReader {
+ public:
+  explicit TickReader(const Run& run) : run_(run) {}
+
+  Result<Ticks> read_new_ticks(std::string_view skipped_node = "") {
+    Ticks new_ticks;
+    for (const NodeConfig& node : run_.config.nodes) {
+      if (node.role != Role::scheduler || node.name == skipped_node) continue;
+      const auto [entry, is_first_read] = last_numbers_.try_emplace(node.name, 0);
+      for (const TickDurations& tick : FTA_TRY(fetch_ticks(run_, node))) {
+        if (tick.sequence_number <= entry->second) continue;
+        if (!is_first_read)
+          FTA_TRY(check_count("the next tick of " + node.name + " (is --window-s over 300?)", tick.sequence_number,
+                              entry->second + 1));
+        entry->second = tick.sequence_number;
+        new_ticks.push_back(tick);
+      }
+    }
+    return new_ticks;
+  }
+
+ private:
+  const Run& run_;
+  std::map<std::string, int64_t> last_numbers_;
+};
+
+void print_ticks(const std::string& name, const Ticks& ticks) {
+  std::map<std::string, std::vector<double>> durations_s;
+  for (const TickDurations& tick : ticks) {
+    durations_s["_decision"].push_back(tick.total_s);
+    durations_s["_view"].push_back(tick.view_s);
+    durations_s["_decide"].push_back(tick.decide_s);
+    if (tick.apply_s) durations_s["_apply"].push_back(*tick.apply_s);
+  }
+  print_figure(name + "_tick_count", static_cast<double>(ticks.size()));
+  for (const auto& [step, samples] : durations_s) print_percentiles_ms(name + step, samples);
 }
 
 // From SIGKILL until the other scheduler has finished its first tick.
@@ -37,20 +67,19 @@ Status measure_takeover(const Run& run, const std::string& name) {
   const auto leader = std::ranges::find_if(
       nodes, [](const cluster::NodeStatus& node) { return node.role == Role::scheduler && node.is_leader; });
   if (leader == nodes.end()) return make_error(ErrorCode::not_found, "the scheduler leader is not on this host");
-  ClusterConfig remaining_config = run.config;
-  std::erase_if(remaining_config.nodes, [&](const NodeConfig& node) { return node.name == leader->name; });
-  const Run standby{
-      {run.directory, remaining_config, run.authority, run.client, run.catalog, run.history, run.recorder},
-      run.options};
-  const TickHistogram before = FTA_TRY(scrape_ticks(standby));
+  TickReader reader(run);
+  FTA_TRY(reader.read_new_ticks(leader->name));
   const double start_s = get_monotonic_s();
   FTA_TRY(cluster::kill_node(run.directory, leader->name));
-  while (FTA_TRY(scrape_ticks(standby)) == before) {
+  Ticks ticks;
+  while ((ticks = FTA_TRY(reader.read_new_ticks(leader->name))).empty()) {
     if (!sleep_for(0.02, run.stop) || get_monotonic_s() - start_s > run.stall_timeout_s) {
       return make_error(ErrorCode::timeout, "no scheduler took over from {}", leader->name);
     }
   }
   print_figure(name + "_takeover_s", get_monotonic_s() - start_s);
+  print_figure(name + "_takeover_first_view_s", ticks.front().view_s);
+  print_figure(name + "_takeover_first_tick_s", ticks.front().total_s);
   FTA_TRY(cluster::start_node(run.directory, leader->name));
   return wait_for_zero(run, [](const auto& status) { return status.nodes.total_count - status.nodes.alive_count; });
 }
@@ -60,11 +89,16 @@ struct QueueSample {
   double time_s = get_monotonic_s();
   int64_t job_count = 0;
   std::map<std::string, int64_t> counts_by_tape;
+  std::map<MountId, std::string> tapes_by_mount;
 };
 
 Result<QueueSample> sample_queues(const Run& run) {
+  const auto drives = FTA_TRY(run.client.call_admin(catalog::ListDrives{}));
   const auto queues = FTA_TRY(run.client.call_admin(catalog::ListQueues{}));
   QueueSample sample;
+  for (const catalog::DriveRow& drive : drives) {
+    if (drive.mount_id) sample.tapes_by_mount[drive.mount_id] = drive.tape;
+  }
   for (const catalog::QueueRow& queue : queues) {
     if (queue.kind != catalog::QueueKind::recall) continue;
     sample.job_count += queue.job_count;
@@ -73,33 +107,38 @@ Result<QueueSample> sample_queues(const Run& run) {
   return sample;
 }
 
-// A drive's rate is that of a tape that was served throughout the window and whose queue is of the usual length.
-void print_rates(const std::string& name, const QueueSample& first, QueueSample last, int64_t usual_job_count) {
+// A drive's rate is that of a mount that lasted throughout the window, on a tape whose queue is of the usual length.
+void print_rates(const std::string& name, QueueSample first, QueueSample last, int64_t usual_job_count) {
   const double window_s = last.time_s - first.time_s;
   print_figure(name + "_files_per_s", static_cast<double>(first.job_count - last.job_count) / window_s);
   std::vector<int64_t> recalled_counts;
-  for (const auto& [tape, job_count] : first.counts_by_tape) {
+  for (const auto& [mount_id, tape] : first.tapes_by_mount) {
+    const int64_t job_count = first.counts_by_tape[tape];
     const int64_t remaining_count = last.counts_by_tape[tape];
-    if (job_count < usual_job_count && remaining_count > 0 && remaining_count < job_count) {
+    if (last.tapes_by_mount.contains(mount_id) && job_count <= usual_job_count && remaining_count > 0) {
       recalled_counts.push_back(job_count - remaining_count);
     }
   }
   if (recalled_counts.empty()) return;
   std::ranges::sort(recalled_counts);
-  print_figure(name + "_median_drive_files_per_s",
-               static_cast<double>(recalled_counts[recalled_counts.size() / 2]) / window_s);
+  print_figure(name + "_drive_count", static_cast<double>(recalled_counts.size()));
+  for (const size_t percent : {0, 1, 10, 50}) {
+    print_figure(fmt::format("{}_drive_p{}_files_per_s", name, percent),
+                 static_cast<double>(recalled_counts[recalled_counts.size() * percent / 100]) / window_s);
+  }
 }
 
 Status run_drives(const Run& run, const std::string& name, int64_t usual_job_count, double window_s,
                   bool kills_leader) {
   const Settings& settings = run.config.settings;
-  const TickHistogram ticks_before = FTA_TRY(scrape_ticks(run));
+  TickReader reader(run);
+  FTA_TRY(reader.read_new_ticks());
   FTA_TRY(bench::set_drives_up(run, std::numeric_limits<int>::max(), {}));
   sleep_for(settings.mount_s + kWarmUpS, run.stop);
   const QueueSample first = FTA_TRY(sample_queues(run));
   sleep_for(window_s, run.stop);
   print_rates(name, first, FTA_TRY(sample_queues(run)), usual_job_count);
-  print_figure(name + "_decision_p99_at_most_s", get_p99_bound_s(ticks_before, FTA_TRY(scrape_ticks(run))));
+  print_ticks(name, FTA_TRY(reader.read_new_ticks()));
   if (kills_leader) FTA_TRY(measure_takeover(run, name));
   FTA_TRY(bench::set_drives_up(run, 0, {}));
   return wait_for_zero(run, [](const auto& status) { return status.drives.busy_count; });

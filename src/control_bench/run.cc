@@ -1,10 +1,10 @@
 #include "control_bench/run.h"
 
 #include <atomic>
-#include <future>
 #include <sstream>
 
 #include "common/clock.h"
+#include "common/parallel.h"
 #include "http/client.h"
 
 namespace fta::control_bench {
@@ -14,6 +14,14 @@ void print_figure(std::string_view name, double value) {
   std::fflush(stdout);
 }
 
+void print_percentiles_ms(const std::string& name, std::vector<double> durations_s) {
+  if (durations_s.empty()) return;
+  std::ranges::sort(durations_s);
+  print_figure(name + "_p50_ms", 1000 * durations_s[durations_s.size() / 2]);
+  print_figure(name + "_p99_ms", 1000 * durations_s[durations_s.size() * 99 / 100]);
+  print_figure(name + "_max_ms", 1000 * durations_s.back());
+}
+
 Status check_count(std::string_view description, int64_t actual, int64_t expected) {
   if (actual == expected) return {};
   return make_error(ErrorCode::internal, "{}: got {}, expected {}", description, actual, expected);
@@ -21,21 +29,15 @@ Status check_count(std::string_view description, int64_t actual, int64_t expecte
 
 Result<int64_t> run_tasks(const Run& run, int thread_count, int64_t task_count,
                           const std::function<Status(int64_t index)>& task, double duration_s) {
-  std::atomic<double> deadline_s = get_monotonic_s() + duration_s;
-  std::atomic<int64_t> next_index = 0;
-  const auto run_worker = [&]() -> Status {
-    while (get_monotonic_s() < deadline_s) {
-      if (run.stop.stop_requested()) return make_error(ErrorCode::cancelled, "interrupted");
-      const int64_t index = next_index++;
-      if (index >= task_count) break;
-      FTA_TRY(task(index).or_else([&](const Error&) { deadline_s = 0; }));
-    }
-    return {};
+  const double deadline_s = get_monotonic_s() + duration_s;
+  std::atomic<int64_t> call_count = 0;
+  const auto run_task = [&](size_t index) -> Status {
+    if (run.stop.stop_requested()) return make_error(ErrorCode::cancelled, "interrupted");
+    ++call_count;
+    return task(static_cast<int64_t>(index));
   };
-  std::vector<std::future<Status>> workers(thread_count);
-  for (std::future<Status>& worker : workers) worker = std::async(std::launch::async, run_worker);
-  for (std::future<Status>& worker : workers) FTA_TRY(worker.get());
-  return std::min<int64_t>(next_index, task_count);
+  FTA_TRY(run_in_parallel(task_count, thread_count, run_task, [&] { return get_monotonic_s() >= deadline_s; }));
+  return call_count.load();
 }
 
 Status wait_for_zero(const Run& run, const std::function<int64_t(const catalog::ClusterStatus&)>& get_remainder) {

@@ -70,6 +70,7 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
   const double rate_weight = view.is_snapshot ? 0 : 1 / window_s;
   advance_write_times(std::max(0.0, view.now_s - now_s));
   now_s = view.now_s;
+  purge_lag_s = view.purge_lag_s;
   for (auto& [pool_id, pool] : pools) pool.ingest_bytes_per_s *= decay;
   if (view.is_snapshot) {
     held_tapes_.clear();

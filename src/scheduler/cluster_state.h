@@ -89,6 +89,7 @@ class ClusterState {
   const Tuning tuning;
   const DriveModel model;
   double now_s = 0;
+  double purge_lag_s = 0;
   BufferState buffer;
   int usable_drive_count = 0;
   double user_drive_count = 0;  // The average number of drives that ingest and users' recalls hold.

@@ -1,11 +1,6 @@
 // One term of leadership: the scheduling loop and the maintenance tasks.
 #pragma once
 
-#include <prometheus/counter.h>
-#include <prometheus/gauge.h>
-#include <prometheus/histogram.h>
-#include <prometheus/registry.h>
-
 #include <future>
 #include <mutex>
 #include <set>
@@ -13,17 +8,10 @@
 
 #include "catalog/membership.h"
 #include "maintenance/tasks.h"
+#include "scheduler/leader_metrics.h"
 #include "scheduler/policy.h"
 
 namespace fta::scheduler {
-
-struct LeaderMetrics {
-  explicit LeaderMetrics(prometheus::Registry& registry);
-
-  prometheus::Gauge& is_leader;
-  prometheus::Family<prometheus::Histogram>& tick_seconds;
-  prometheus::Family<prometheus::Counter>& orders;
-};
 
 // Runs until it is destroyed. Once `term` is superseded, the catalog fences all that it does.
 class Leader {
@@ -35,9 +23,8 @@ class Leader {
 
  private:
   Status run_tick();
+  Result<bool> apply_decisions(const catalog::ApplyDecisions& decisions);
   Status start_reroutes();
-  void record_step(const std::string& step, double& started_at_s);
-  void record_orders(const catalog::ApplyDecisions& decisions);
 
   catalog::Membership& membership_;
   const catalog::Term term_;
@@ -46,6 +33,7 @@ class Leader {
   Policy policy_;
   int64_t last_tick_ = 0;
   std::string applied_request_;  // The last ApplyDecisions, if repeating it would change nothing.
+  double applied_at_s_ = 0;
   std::set<TapeId> pending_reroute_ids_;
   std::future<Status> reroutes_;
   mutable std::mutex alarms_mutex_;

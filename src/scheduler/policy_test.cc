@@ -219,6 +219,19 @@ TEST_F(PolicyTest, RepacksEarlyWhenMostlyDeadOrShortOfScratch) {
   EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
 }
 
+TEST_F(PolicyTest, OnlyARepackThatIsNotNeededWaitsForThePurge) {
+  add_drives(16);
+  catalog::TapeInfo& tape = add_written_tape();
+  delete_bytes(tape, 0.7, 100);
+  view.purge_lag_s = 100;
+  add_scratch_tapes(2);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
+  add_scratch_tapes(10);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+  tape.oldest_delete_at_s = view.now_s - settings.reclaim_deadline_s;
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
+}
+
 TEST_F(PolicyTest, StartsNoMoreRepacksThanTheFreeSpaceHolds) {
   add_drives(16);
   for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);

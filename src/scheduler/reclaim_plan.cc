@@ -7,6 +7,8 @@ namespace fta::scheduler {
 namespace {
 
 constexpr double kMostlyDeadRatio = 2.0 / 3;
+// A repack that nothing needs yet waits for the purge of a large delete. Together they saturate the catalog.
+constexpr double kMaxPurgeLagS = 1;
 constexpr double kShortageDeadRatio = 0.1;
 constexpr double kMaxPriority = 3;
 constexpr double kSafetyMargin = 0.15;  // The fraction of the deadline that the plan leaves unused.
@@ -161,7 +163,8 @@ void start_early_repacks(const ClusterState& state, std::vector<ReclaimTask> tas
     const double min_dead_ratio = plan.exhausted_pool_ids.contains(tape.pool_id) ? 0.01 : kShortageDeadRatio;
     if (is_low_on_scratch(starter.get_space(tape.pool_id)) && tape.is_full && get_dead_ratio(tape) >= min_dead_ratio) {
       starter.try_start(tape, 0.25);
-    } else if (get_dead_ratio(tape) >= kMostlyDeadRatio && 2 * library.idle_drive_count >= library.usable_drive_count) {
+    } else if (state.purge_lag_s < kMaxPurgeLagS && get_dead_ratio(tape) >= kMostlyDeadRatio &&
+               2 * library.idle_drive_count >= library.usable_drive_count) {
       starter.try_start(tape, 0.1);
     }
   }

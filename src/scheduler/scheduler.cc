@@ -9,12 +9,16 @@ namespace fta::scheduler {
 Scheduler::Scheduler(const node::NodeContext& context)
     : membership_(context.membership),
       settings_(context.config.settings),
-      metrics_(context.metrics),
+      metrics_(std::make_shared<LeaderMetrics>(context.metrics)),
       monitor_(settings_.lease_timeout_s) {
   membership_.set_reporter([this](catalog::NodeReport& report) {
     const std::lock_guard lock(leader_mutex_);
     if (leader_) report.alarms = leader_->get_alarms();
   });
+  context.add_json_route<catalog::Empty>(kTicksPath, auth::Permission::internal,
+                                         [metrics = metrics_](const catalog::Empty&) {
+                                           return Result<std::vector<TickDurations>>(metrics->get_recent_ticks());
+                                         });
   watch_thread_ = run_periodically(settings_.lease_timeout_s / 20, [this](const std::stop_token&) { watch_nodes(); });
 }
 
@@ -33,11 +37,13 @@ void Scheduler::watch_nodes() {
   if (leader_) {
     expire_nodes(*list);
   } else if (monitor_.is_leader_lost(*list)) {
-    // The next list shows who won, also if the outcome of this call is unknown.
+    // If the outcome of this call is unknown, the next list shows who won.
     const auto leadership = membership_.get_catalog().call(
         catalog::AcquireLeadership{.incarnation = membership_.get_incarnation(), .observed_term = list->term},
         settings_.lease_timeout_s);
-    if (!leadership) spdlog::info("did not acquire the term after {}: {}", list->term, leadership.error().message);
+    if (leadership)
+      return follow_leadership({.term = leadership->term, .leader_incarnation = membership_.get_incarnation()});
+    spdlog::info("did not acquire the term after {}: {}", list->term, leadership.error().message);
   }
 }
 
@@ -45,9 +51,9 @@ void Scheduler::follow_leadership(const catalog::NodeList& list) {
   const catalog::Term term = list.leader_incarnation == membership_.get_incarnation() ? list.term : catalog::Term{};
   if (term == (leader_ ? leader_->get_term() : catalog::Term{})) return;
   spdlog::info("term={}: this scheduler is {}", list.term, term ? "the leader" : "a standby");
-  metrics_.is_leader.Set(term ? 1 : 0);
+  metrics_->set_leader(static_cast<bool>(term));
   std::unique_ptr<Leader> other_leader =
-      term ? std::make_unique<Leader>(membership_, settings_, term, metrics_) : nullptr;
+      term ? std::make_unique<Leader>(membership_, settings_, term, *metrics_) : nullptr;
   const std::lock_guard lock(leader_mutex_);
   leader_.swap(other_leader);  // The old leader is joined after the lock is released.
 }

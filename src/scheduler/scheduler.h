@@ -24,7 +24,7 @@ class Scheduler {
 
   catalog::Membership& membership_;
   const Settings settings_;
-  LeaderMetrics metrics_;
+  std::shared_ptr<LeaderMetrics> metrics_;  // Shared with a route.
   LeaseMonitor monitor_;
   std::mutex leader_mutex_;  // Guards changes of leader_, and its use outside the watch thread.
   std::unique_ptr<Leader> leader_;

@@ -163,6 +163,24 @@ def test_expiry_revokes_mounts_and_uploads_and_orders_copies(catalog):
     assert [drive["is_usable"] for drive in view["drives"]] == [False, True]
 
 
+def test_repeated_view_is_a_snapshot_after_a_failover_undid_a_tick(catalog):
+    tick = catalog.require("get_scheduler_view", term=catalog.term, last_tick=0)["tick"]
+    view = catalog.require("get_scheduler_view", term=catalog.term, last_tick=tick)
+    assert not view["is_snapshot"]
+    catalog.query("UPDATE scheduler_state SET tick = %s", tick)
+    for _ in range(2):  # The first reply is lost.
+        assert catalog.require("get_scheduler_view", term=catalog.term, last_tick=view["tick"])["is_snapshot"]
+
+
+def test_view_reports_the_purge_lag(catalog):
+    catalog.put("/file")
+    catalog.delete("/file")
+    catalog.query("UPDATE purge_queue SET deleted_at_s = deleted_at_s - 100")
+    assert catalog.require("get_scheduler_view", term=catalog.term, last_tick=0)["purge_lag_s"] >= 100
+    catalog.maintain()
+    assert catalog.require("get_scheduler_view", term=catalog.term, last_tick=0)["purge_lag_s"] == 0
+
+
 def test_claim_keeps_a_dataset_together_and_is_repeatable(catalog):
     for path in ("/a/1", "/b/1", "/a/2", "/b/2"):
         catalog.put(path)

@@ -18,6 +18,7 @@ def test_measures_report_their_figures(make_cluster):
                            "--clients=4", "lookup", "recall", "put", "delete-directory", "delete-list", "audit")
     assert result.returncode == 0, result.stderr
     figures = {name: float(value) for name, value in map(str.split, result.stdout.splitlines())}
-    for name in ("lookups_per_s", "recall_queue_s", "recall_takeover_s", "put_archived_per_s",
-                 "delete_directory_purged_s", "delete_list_acknowledged_s", "peak_tape_memory_mib"):
+    for name in ("lookups_per_s", "recall_queue_s", "recall_decision_p99_ms", "recall_takeover_s",
+                 "put_archived_per_s", "delete_directory_purged_s", "delete_list_acknowledged_s",
+                 "peak_tape_memory_mib"):
         assert figures[name] > 0, name

@@ -1,6 +1,7 @@
 """Leader election, leases, fairness and reclaim on a real cluster."""
 
 import os
+import signal
 import time
 
 import pytest
@@ -45,6 +46,24 @@ def test_catalog_failover_expires_no_lease(cluster):
     time.sleep(4)  # Longer than lease_timeout_s.
     assert get_term(cluster) == term
     assert not any("expiring node" in cluster.read_log(name) for name in cluster.get_node_names("scheduler"))
+
+
+def test_uptime_stops_while_nothing_replicates(cluster):
+    def get_uptime():
+        return cluster.query_catalog("SELECT uptime_s FROM scheduler_state")[0][0]
+
+    check_archiving(cluster, "/first")
+    sender_pids = [pid for pid, in cluster.query_catalog("SELECT pid FROM pg_stat_replication")]
+    try:
+        for pid in sender_pids:
+            os.kill(pid, signal.SIGSTOP)
+        uptime_s = get_uptime()
+        time.sleep(5)
+        assert get_uptime() - uptime_s < 2.5  # Unreplicated ticks continue for 1 s, and each adds at most 1 s.
+    finally:
+        for pid in sender_pids:
+            os.kill(pid, signal.SIGCONT)
+    check_archiving(cluster, "/second")
 
 
 @pytest.mark.settings(drives=2, tape_servers=2, drive_rate_bytes_per_s="200kB/s", catalog_members=1)

@@ -28,6 +28,14 @@ BEGIN
   RETURN '[' || pg_current_xact_id() || ',' || responses || ']';
 END $$;
 
+-- For Lane::unreplicated.
+CREATE FUNCTION execute_unreplicated(function_name text, requests jsonb) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE responses text := fta.execute_batch(function_name, requests, false);
+BEGIN
+  SET LOCAL synchronous_commit = off;
+  RETURN responses;
+END $$;
+
 -- An expected failure is a value, not an exception, so that the rest of the batch commits. Return it before any change.
 CREATE FUNCTION fail(code text, message text) RETURNS jsonb LANGUAGE sql STABLE
 RETURN jsonb_build_object('error_code', code, 'error_message', message);

@@ -155,7 +155,7 @@ DECLARE
 BEGIN
   IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
   file_ids := lock_files(ARRAY(SELECT file_id FROM stage_files WHERE pin_expires_at_s <= now_s LIMIT (request->>'limit')::int));
-  UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL WHERE file_id = ANY (file_ids) AND pin_expires_at_s + 0 <= now_s;
+  UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL WHERE file_id = ANY (file_ids) AND coalesce(pin_expires_at_s <= now_s, false);
   PERFORM finish_pins(file_ids);
   RETURN count_items(cardinality(file_ids));
 END $$;

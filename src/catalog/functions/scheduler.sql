@@ -35,25 +35,21 @@ BEGIN
           ORDER BY created_at_s LIMIT 1);
 END $$;
 
-CREATE FUNCTION describe_queue(summary queue_summaries) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  IF summary.kind IN ('archive', 'repack_archive') THEN
-    summary.oldest_at_s := coalesce(get_oldest_archive_time(summary.key::int, summary.kind = 'repack_archive'), get_time());
-  END IF;
-  RETURN to_jsonb(summary) - 'user_name' || jsonb_build_object('user', summary.user_name);
-END $$;
-
-CREATE FUNCTION get_scheduler_view(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- Returns json, which is several times cheaper to build than jsonb.
+CREATE FUNCTION get_scheduler_view(request jsonb) RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
   state scheduler_state;
   is_snapshot boolean;
+  new_tick bigint;
   summaries queue_summaries[];
   tape_ids int[];
   live_node_ids int[] := ARRAY(SELECT node_id FROM nodes WHERE is_alive);
 BEGIN
-  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF NOT lock_term(request) THEN RETURN fail_fenced('term')::json; END IF;
   SELECT * INTO state FROM scheduler_state FOR UPDATE;
   is_snapshot := state.tick = 0 OR state.tick <> (request->>'last_tick')::bigint;
+  -- A failover can undo ticks. Reusing the number that the leader holds would turn a repeat of this call into a delta.
+  new_tick := greatest(state.tick, (request->>'last_tick')::bigint) + 1;
   summaries := fold_queue_deltas();
   WITH changes AS (DELETE FROM changed_tapes WHERE tape_id > 0 RETURNING tape_id)
   SELECT array_agg(DISTINCT tape_id) INTO tape_ids FROM changes;
@@ -62,18 +58,22 @@ BEGIN
     tape_ids := ARRAY(SELECT tape_id FROM tapes);
   END IF;
   UPDATE scheduler_state
-  SET tick = tick + 1, ticked_at_s = get_time(), uptime_s = uptime_s + least(greatest(get_time() - ticked_at_s, 0), 1),
+  SET tick = new_tick, ticked_at_s = get_time(), uptime_s = uptime_s + least(greatest(get_time() - ticked_at_s, 0), 1),
       pin_limit_bytes = (SELECT nullif(sum((report#>'{buffer,recall_limit_bytes}')::bigint), 0) FROM node_reports WHERE is_alive);
-  RETURN jsonb_build_object(
-    'tick', state.tick + 1, 'is_snapshot', is_snapshot, 'now_s', get_time(),
-    'queues', ARRAY(SELECT describe_queue(summary) FROM unnest(summaries) summary),
+  RETURN json_build_object(
+    'tick', new_tick, 'is_snapshot', is_snapshot, 'now_s', get_time(),
+    'purge_lag_s', get_time() - coalesce((SELECT deleted_at_s FROM purge_queue ORDER BY purge_id LIMIT 1), get_time()),
+    'queues', ARRAY(SELECT queue FROM (
+      SELECT kind, key, user_name "user", job_count, byte_count, max_file_bytes, min_position, max_position, min_request_file_count,
+             CASE WHEN kind IN ('archive', 'repack_archive') THEN coalesce(get_oldest_archive_time(key::int, kind = 'repack_archive'), get_time())
+                  ELSE oldest_at_s END oldest_at_s
+      FROM unnest(summaries)) queue),
     'tapes', ARRAY(SELECT tapes FROM tapes WHERE tape_id = ANY (tape_ids)),
-    'drives', ARRAY(
-      SELECT jsonb_build_object('drive_id', drive_id, 'library_id', library_id, 'activity', activity, 'head_position', head_position,
-                                'is_usable', is_up AND NOT is_faulty AND node_id = ANY (live_node_ids),
-                                'loaded_tape_id', CASE WHEN node_id = ANY (live_node_ids) THEN loaded_tape_id END,
-                                'mount', (SELECT mounts FROM mounts WHERE drive_id = drives.drive_id))
-      FROM drives ORDER BY drive_id));
+    'drives', ARRAY(SELECT drive FROM (
+      SELECT drive_id, library_id, activity, head_position, is_up AND NOT is_faulty AND node_id = ANY (live_node_ids) is_usable,
+             CASE WHEN node_id = ANY (live_node_ids) THEN loaded_tape_id END loaded_tape_id,
+             (SELECT mounts FROM mounts WHERE drive_id = drives.drive_id) mount
+      FROM drives ORDER BY drive_id) drive));
 END $$;
 
 -- Skips the decision rather than wait for a lock, so that no writer can delay the leader.
