@@ -11,7 +11,8 @@ namespace fta::catalog {
 struct MaintenanceStep {
   Term term;
   int limit = 0;
-  FTA_FIELDS(MaintenanceStep, term, limit)
+  double min_lag_s = 0;  // purge_deleted does nothing until the next delete is this old.
+  FTA_FIELDS(MaintenanceStep, term, limit, min_lag_s)
 };
 
 // purge_deleted            drops the jobs, pins, replicas and segments of deleted files, and walks deleted directories

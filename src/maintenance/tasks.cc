@@ -16,11 +16,12 @@ struct Task {
   MaintenanceFunction function;
   double interval_s;  // Between polls while nothing is due.
   int limit;          // Items per transaction; bounds how long it holds row locks.
+  double min_lag_s = 0;
 };
 
-// A task that is listed twice runs on two threads.
+// A second purge thread slows the requests of clients, so it helps only once the first has fallen behind.
 constexpr Task kTasks[] = {
-    {MaintenanceFunction::purge_deleted, 0.1, 1000},    {MaintenanceFunction::purge_deleted, 1, 1000},
+    {MaintenanceFunction::purge_deleted, 0.1, 1000},    {MaintenanceFunction::purge_deleted, 1, 1000, 180},
     {MaintenanceFunction::sweep_repairs, 0.2, 200},     {MaintenanceFunction::sweep_repacks, 0.2, 200},
     {MaintenanceFunction::reclaim_tapes, 0.25, 0},      {MaintenanceFunction::expire_pins, 0.5, 1000},
     {MaintenanceFunction::resume_deferred, 0.5, 1000},  {MaintenanceFunction::grant_pins, 0.2, 200},
@@ -43,8 +44,9 @@ Result<catalog::ItemCount> run_step(catalog::Catalog& catalog, const Task& task,
   if (task.function == MaintenanceFunction::purge_deleted) FTA_FAULT_POINT("delete.before_purge");
   if (task.function == MaintenanceFunction::sweep_repacks) FTA_FAULT_POINT("repack.before_sweep");
   if (task.function == MaintenanceFunction::reclaim_tapes) FTA_FAULT_POINT("relabel.before_reclaim");
-  const auto progress = FTA_TRY(from_json<catalog::ItemCount>(FTA_TRY(catalog.call_function(
-      get_name(task.function), catalog::Lane::bulk, format_json(catalog::MaintenanceStep{term, task.limit})))));
+  const auto progress = FTA_TRY(from_json<catalog::ItemCount>(
+      FTA_TRY(catalog.call_function(get_name(task.function), catalog::Lane::bulk,
+                                    format_json(catalog::MaintenanceStep{term, task.limit, task.min_lag_s})))));
   if (progress.item_count == 0) return progress;
   if (task.function == MaintenanceFunction::purge_deleted) FTA_FAULT_POINT("delete.after_purge");
   if (task.function == MaintenanceFunction::sweep_repacks) FTA_FAULT_POINT("repack.after_sweep");

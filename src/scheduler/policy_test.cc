@@ -232,6 +232,15 @@ TEST_F(PolicyTest, OnlyARepackThatIsNotNeededWaitsForThePurge) {
   EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
 }
 
+TEST_F(PolicyTest, LimitsTheEarlyRepacksOfTapesOfEqualSize) {
+  for (const int library : {1, 2}) {
+    add_drives(10, library);
+    add_scratch_tapes(100, library);
+  }
+  for (int index = 0; index < 40; ++index) delete_bytes(add_written_tape(1, 1 + index % 2), 0.7, 100);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(2));
+}
+
 TEST_F(PolicyTest, StartsNoMoreRepacksThanTheFreeSpaceHolds) {
   add_drives(16);
   for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);

@@ -124,8 +124,9 @@ class RepackStarter {
   void try_start(const TapeState& tape, double drive_multiple) {
     PoolSpace& space = spaces_.at(tape.pool_id);
     if (tape.is_repacking || tape.is_disabled || !needs_repack(tape) || started_ids_.contains(tape.tape_id)) return;
-    const bool is_other_copy =
-        last_tape_ != nullptr && last_tape_->pool_id != tape.pool_id && last_tape_->live_bytes == tape.live_bytes;
+    // The copies of one tape start together, also over the limit. Further tapes of the same size do not.
+    const bool is_other_copy = last_tape_ != nullptr && started_copy_count_ < state_.settings.tape_copies &&
+                               last_tape_->pool_id != tape.pool_id && last_tape_->live_bytes == tape.live_bytes;
     const int drive_count = state_.count_usable_drives(state_.pools.at(tape.pool_id));
     if (!is_other_copy && space.repacking_count >= drive_multiple * drive_count) return;
     // Repacks that together outgrow the free space would all stall unfinished, for good. The margin is for
@@ -137,6 +138,7 @@ class RepackStarter {
     space.repacking_bytes += get_live_length(tape);
     ++space.repacking_count;
     last_tape_ = &tape;
+    started_copy_count_ = is_other_copy ? started_copy_count_ + 1 : 1;
     started_ids_.insert(tape.tape_id);
     plan_.repack_tape_ids.push_back(tape.tape_id);
   }
@@ -147,6 +149,7 @@ class RepackStarter {
   std::map<PoolId, PoolSpace> spaces_;
   std::set<TapeId> started_ids_;
   const TapeState* last_tape_ = nullptr;
+  int started_copy_count_ = 0;  // Of last_tape_, itself included.
 };
 
 bool is_low_on_scratch(const PoolSpace& space) { return space.scratch_count <= 2 * space.spare_count; }

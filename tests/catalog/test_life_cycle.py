@@ -177,7 +177,8 @@ def test_view_reports_the_purge_lag(catalog):
     catalog.delete("/file")
     catalog.query("UPDATE purge_queue SET deleted_at_s = deleted_at_s - 100")
     assert catalog.require("get_scheduler_view", term=catalog.term, last_tick=0)["purge_lag_s"] >= 100
-    catalog.maintain()
+    assert catalog.require("purge_deleted", term=catalog.term, limit=10, min_lag_s=1000)["item_count"] == 0
+    assert catalog.require("purge_deleted", term=catalog.term, limit=10, min_lag_s=100)["item_count"] == 1
     assert catalog.require("get_scheduler_view", term=catalog.term, last_tick=0)["purge_lag_s"] == 0
 
 

@@ -33,6 +33,12 @@ BEGIN
   RETURN cardinality(child_ids);
 END $$;
 
+-- The age of the next delete in the queue, or zero. A time in the future comes from a clock step.
+CREATE FUNCTION get_purge_lag() RETURNS float8 LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN coalesce(abs(get_time() - (SELECT deleted_at_s FROM purge_queue ORDER BY purge_id LIMIT 1)), 0);
+END $$;
+
 CREATE FUNCTION purge_deleted(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit int := request->>'limit';
@@ -42,6 +48,7 @@ DECLARE
   item_count int := 0;
 BEGIN
   IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF get_purge_lag() < (request->>'min_lag_s')::float8 THEN RETURN count_items(0); END IF;
   WHILE item_count < row_limit LOOP
     DELETE FROM purge_queue WHERE purge_id = (SELECT purge_id FROM purge_queue ORDER BY purge_id LIMIT 1 FOR UPDATE SKIP LOCKED)
     RETURNING * INTO task;

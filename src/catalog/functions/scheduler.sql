@@ -61,8 +61,7 @@ BEGIN
   SET tick = new_tick, ticked_at_s = get_time(), uptime_s = uptime_s + least(greatest(get_time() - ticked_at_s, 0), 1),
       pin_limit_bytes = (SELECT nullif(sum((report#>'{buffer,recall_limit_bytes}')::bigint), 0) FROM node_reports WHERE is_alive);
   RETURN json_build_object(
-    'tick', new_tick, 'is_snapshot', is_snapshot, 'now_s', get_time(),
-    'purge_lag_s', get_time() - coalesce((SELECT deleted_at_s FROM purge_queue ORDER BY purge_id LIMIT 1), get_time()),
+    'tick', new_tick, 'is_snapshot', is_snapshot, 'now_s', get_time(), 'purge_lag_s', get_purge_lag(),
     'queues', ARRAY(SELECT queue FROM (
       SELECT kind, key, user_name "user", job_count, byte_count, max_file_bytes, min_position, max_position, min_request_file_count,
              CASE WHEN kind IN ('archive', 'repack_archive') THEN coalesce(get_oldest_archive_time(key::int, kind = 'repack_archive'), get_time())
