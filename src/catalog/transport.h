@@ -53,7 +53,7 @@ class Transport {
   const ClusterConfig config_;
   const CatalogOptions options_;
   // A member that does not answer a connection attempt or a control call in this time is passed over. Other calls wait
-  // for as long as their member is believed to be the primary. It is as long as the lease allows, because passing over
+  // for as long as their member is the last known primary. It is as long as the lease allows, because passing over
   // a primary that is only busy replaces all connections, which adds to its load.
   const double probe_timeout_s_;
   std::vector<std::map<std::string, std::string>> members_;  // Connection parameters.

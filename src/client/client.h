@@ -24,9 +24,10 @@ namespace fta::client {
 struct ClientOptions {
   std::vector<std::string> endpoints;  // URLs of buffer nodes.
   std::string token;
-  std::string ca_file;            // For https; empty selects the system's certificates.
-  double timeout_s = 300;         // How long a call goes on retrying without progress.
-  double attempt_timeout_s = 60;  // How long an attempt waits for a silent node; above the server's catalog_wait_s.
+  std::string ca_file;     // For https; empty selects the system's certificates.
+  double timeout_s = 300;  // How long a call goes on retrying without progress.
+  double attempt_timeout_s =
+      60;  // How long an attempt waits for an unresponsive node; above the server's catalog_wait_s.
 };
 
 // The endpoints and the admin token in `directory`/cluster.json.

@@ -48,7 +48,7 @@ Status send_content(http::Stream& stream, const Upload& upload, Attempt& attempt
 
 Result<http::Response> exchange_upload(const http::Client& client, const Upload& upload, Attempt& attempt,
                                        uint32_t& adler32) {
-  // One block costs less to send in vain than the round trip for 100 Continue.
+  // One block costs less to send and have refused than the round trip for 100 Continue.
   const auto stream = FTA_TRY(client.open_upload(attempt.request, upload.size, upload.size > kBlockBytes));
   Status sent;
   if (FTA_TRY(stream->await_continue())) sent = send_content(*stream, upload, attempt, adler32);

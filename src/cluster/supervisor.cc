@@ -19,9 +19,9 @@
 namespace fta::cluster {
 namespace {
 
-constexpr double kUnsettledIntervalS = 0.1;
-constexpr double kSettledIntervalS = 1;
-constexpr double kSynchronousStandbyPriorityS = 2;  // Its exclusive time to take a vacant leader key.
+constexpr double kUnstableIntervalS = 0.1;
+constexpr double kStableIntervalS = 1;
+constexpr double kSynchronousStandbyPriorityS = 2;  // Its exclusive time to take an absent leader key.
 constexpr double kStateLifetimeS = 4;               // After a pause, the last state is not reported.
 constexpr double kProgressSampleIntervalS = 1;
 constexpr int kMinStallTimeoutS = 10;
@@ -177,7 +177,7 @@ Status Supervisor::prepare_etcd_keys() {
   FTA_TRY(etcd.compare_and_set({}, "config", make_dynamic_configuration(members_)));
   if (members_.get_nodes().size() > 1)
     FTA_TRY(etcd.compare_and_set({{"sync", 0}}, "sync", format_json(SyncState{"(none)"})));
-  // A leader key with this member's name belongs to processes that are dead, so nobody need wait for it to expire.
+  // A leader key with this member's name belongs to processes that are dead, so no member need wait for it to expire.
   const EtcdEntry leader = FTA_TRY(etcd.get("leader"));
   if (leader.value == node_.name) FTA_TRY(etcd.compare_and_set({{"leader", leader.revision}}, "leader", std::nullopt));
   return {};
@@ -186,7 +186,7 @@ Status Supervisor::prepare_etcd_keys() {
 Status Supervisor::monitor_member(const std::stop_token& stop) {
   leader_seen_at_s_ = get_monotonic_s();
   catch_up_target_.reset();
-  bool is_settled = false;
+  bool is_stable = false;
   do {
     if (!is_child_running(patroni_pid_)) return make_error(ErrorCode::internal, "Patroni has exited");
     const double start_s = get_monotonic_s();
@@ -201,8 +201,8 @@ Status Supervisor::monitor_member(const std::stop_token& stop) {
     }
     checked_at_s_ = start_s;
     update_state(
-        [&](const MemberState& state) { is_settled = state.is_current && (!state.is_primary || state.is_protected); });
-  } while (sleep_for(is_settled ? kSettledIntervalS : kUnsettledIntervalS, stop));
+        [&](const MemberState& state) { is_stable = state.is_current && (!state.is_primary || state.is_protected); });
+  } while (sleep_for(is_stable ? kStableIntervalS : kUnstableIntervalS, stop));
   return make_error(ErrorCode::cancelled, "stopping");
 }
 

@@ -61,7 +61,7 @@ struct LibraryState {
 
 // The sum of the ledgers of the buffer nodes that take replicas.
 struct BufferState : catalog::BufferReport {
-  int64_t max_recall_file_bytes = 0;  // The largest file that can land now.
+  int64_t max_recall_file_bytes = 0;  // The largest file that the buffer accepts now.
   int64_t max_repack_file_bytes = 0;
 };
 
