@@ -39,19 +39,46 @@ all changes together; only these function costs separate them.
 - A `FOR` loop over the claim's query would prefetch, and so lock, ten rows that a claim of one large file does not
   take. Other mounts would skip them and could see an empty queue. Hence the explicit cursor.
 
-## What remains
+## Left alone
 
-- **The leader's tick.** In 4,601 ticks with three members, deciding never took 10 ms. Reading the view took over 50 ms
-  in 219 ticks, and committing the decisions in 100 of 930. Both are replicated commits, and the benchmark saturates the
-  catalog, at nearly twice the required recall rate. Not tried: a view that does not wait for the standby. Its transaction
-  id would have to stay out of the check for a restored catalog, and the second commit would remain.
-- **PUT and GET during deletes.** With 10 million files the delete leaves the tapes two thirds dead, which starts their
-  repack at full speed beside the purge. With 50 million the tapes are 10% dead, and the p99 is 33 to 43 ms against a quiet
-  20 ms. That run also has no standby, so repack and replication are not separated. The probe has 16 threads for 100
-  PUTs a second, so above 160 ms for a PUT and a GET its own queue adds to the p99. Not tried: pacing the purge, which
-  has time to spare, and the repack by the latency of commits.
-- **Takeover** is the 3 s lease plus the first tick. On one machine it rose from 3.6 to 5.2 s. The probable cause, not
-  profiled, is that the recalls saturate the disk that also holds the WAL, where single ticks take over 0.2 s.
-- **Queueing** costs about 100 us of catalog time a file, mostly two heap and four index inserts. It was left alone.
-- **An idle leader** spends 5 ms of catalog time in each tick on the rows of 400 drives. Sending only changed drives
-  would remove that. The audit's catalog check is unchanged too.
+Queueing costs about 100 us of catalog time a file, mostly two heap and four index inserts. On the VMs it also fills the
+link to the standby: 57 to 67 MB/s of WAL, with the standby 10 MB behind.
+
+The later work has its own entries: [the leader's tick and takeover](leader-tick.md), and
+[latency during large deletes](delete-latency.md).
+
+## Lookup p99 from one client
+
+It seemed to have risen from 8.8 to 13.8 ms with `look_up_entry_batch`. The first call on a connection plans that larger
+statement and takes 12.3 ms; later ones take 0.7 to 0.9 ms. The scaled-down run measured for 0.67 s, so its p99 was one of
+those first calls. Over 4 s the same code gives 8.5, 7.3 and 5.9 ms. Nothing was changed.
+
+## Pin expiry scanned every pin
+
+`expire_pins` took 60 ms twice a second during a recall, with nothing due. `pin_expires_at_s + 0 <= now` hides the range
+from the planner but still implies `IS NOT NULL`, so it selected the partial index and read all of it. With `coalesce` the
+function is no longer among the calls over 15 ms.
+
+## The audit
+
+`check_invariants` is the whole time: the statement alone took 117 s on 10 million files, while a second audit took
+103 s. The profile on 2 million files is flat:
+
+| Check | Share |
+|---|---|
+| Every required copy is in its pool (a sort and two joins of all copies) | 33% |
+| Every row has a file | 21% |
+| Tape totals | 20% |
+| Names against files, both ways, and parents | 20% |
+| Lost files and queue totals | 6% |
+
+| Variant, 2 million files, one run each on a busy machine | CPU-s |
+|---|---|
+| As it is | 11.2 |
+| One join of segments and files for both the totals and the orphans | 12.2 |
+| JIT | 15.7 |
+| Merge joins only | 17.0 |
+| `work_mem` large enough that no hash spills | 19.6 |
+
+None gains, so it stays at about 10 us a file on one core. Parallel workers were not measured. They would take cores from
+clients, and a parallel hash join fails where `/dev/shm` is small.

@@ -1,0 +1,59 @@
+# The leader's tick and takeover
+
+## Problem
+
+With 5 million recalls queued, the tick's p99 was between 100 and 200 ms against a target of 50. Only a histogram bound was
+known, so the leader now keeps the exact durations of its last ticks. On one machine, takeover took up to 5.3 s against 5.
+
+## Experiments
+
+Seven VMs, with 400 drives recalling 10,000 to 12,000 files a second, which is twice the target. One run a row.
+
+| Step | Queued | Tick p50, p99 | View p99 | Apply p99 |
+|---|---|---|---|---|
+| Two replicated commits; the leader shares a machine with eight tape servers | 2.5 million | 64, 204 ms | 199 | 109 |
+| Unreplicated commits and a `json` view, on the same machine | 0.5 million | 44, 365 | 318 | 313 |
+| The schedulers on a catalog standby's machine, as `bench/inventory.py` places them | 5 million | 27, 56 | 50 | 27 |
+| A connection for the ticks alone, and unchanged decisions repeated every 10 s instead of 1 s | 5 million | 24, 43 | 33 | 37 |
+
+The last row is from later code, whose recall rate is 19% higher. `expire_pins` was fixed between the first two rows.
+
+**The first guess was wrong for the tail.** Without the standby, the view's median fell from 55 to 37 ms. The p99 came from the
+tape servers' machine: its network tunnel had dropped 118,000 packets, and TCP counted 11,400 retransmission timeouts of
+200 ms or more. The standby's machine counted 19. In the first run the catalog executed no view for over 50 ms. A leader on a
+machine that drops packets still misses the target.
+
+On one machine, where no packet is lost, the code changes alone took the p99 from over 200 ms to 24 to 30 ms.
+
+## Why the tick may skip the standby
+
+The leader tells no client anything and destroys nothing. A mount order takes effect when a tape server reads it, in a
+replicated commit that follows the order in the WAL. Four things needed care:
+
+- **The check for a restored catalog.** A transaction id that a failover loses must not count as seen, or the node would
+  halt the cluster.
+- **Lost ticks.** With the tick number simply incremented, a failover that loses one tick followed by a lost reply makes the
+  leader apply a delta to a cache from the lost timeline. A snapshot's number is therefore above the leader's own.
+- **Lost decisions.** Blocked users and library costs are in no view. They are sent again after a snapshot, and every 10 s.
+- **Uptime.** Pins and idempotency keys expire by the leader's uptime, which must stop during a catalog outage. So ticks skip
+  the wait only within 1 s of a replicated commit.
+
+## What a view costs
+
+One backend's CPU time with 400 busy drives and 600 deltas a tick:
+
+| | `jsonb` | `json` |
+|---|---|---|
+| A delta view: 5.5 ms to fold, 4 ms for the rows and their text | 11.3 ms | 11.0 ms |
+| A snapshot of 11,000 tapes and 5,000 queues | 398 ms | 185 ms |
+
+Two ideas were dropped without being built. Sending only changed drives gains nothing under load, because every reading
+drive changes its position in every tick. Sending the decisions with the next view would shorten the measured tick, but
+not the time from a request to its mount order.
+
+## Takeover
+
+It is the 3 s lease, up to 0.15 s until the next list of the nodes, and the first tick. The logs of the old code show
+0.66 to 1.21 s from learning of the term to the end of that tick, mostly the snapshot, and one further list of the nodes before
+it. Now the first tick takes 0.33 to 0.40 s and starts as soon as the term is acquired. In alternating runs on one machine,
+takeover fell from 5.2, 4.0 and 4.7 s to 3.8, 3.7 and 3.4 s.
