@@ -26,6 +26,7 @@ DRIVE_BYTES_PER_S = 400e6
 STREAM_COUNT = 8
 REPLICA_COUNT = 2
 DISCARD_POLL_INTERVAL_S = 1
+MAX_IDLE_DISCARD_BYTES = 16e6  # Per interval. An idle cluster also frees blocks.
 HEARTBEAT_WAIT_S = 0.7  # The drives' counters reach the catalog with the heartbeats.
 
 
@@ -56,10 +57,11 @@ def get_device_bytes(path: Path) -> tuple[int, int, int]:
 def wait_for_discards(path: Path) -> None:
     """A file system discards the blocks of deleted files in the background, which slows the next measurement."""
     os.sync()
-    previous_bytes = -1
-    while (discarded_bytes := get_device_bytes(path)[2]) != previous_bytes:
-        previous_bytes = discarded_bytes
+    while True:
+        initial_bytes = get_device_bytes(path)[2]
         time.sleep(DISCARD_POLL_INTERVAL_S)
+        if get_device_bytes(path)[2] - initial_bytes <= MAX_IDLE_DISCARD_BYTES:
+            return
 
 
 def drop_page_cache(directory: Path) -> None:
