@@ -3,44 +3,119 @@
 **Problem.** The first end-to-end run of `bench/data_path.py` showed 1.1-1.4 CPU-s per GB and replica for ingest, cold
 reads at 0.74 GB/s and 3.2 CPU-s/GB, and drives that wrote at 48-88% of their cap.
 
-Unless stated, figures are from 8-core VMs with ext4 at half size. Their disks share a host and drift by tens of percent
-within minutes, so CPU time ranks the options better than the rate does. docs/performance.md has the final figures.
+Unless stated, figures are from 8-core VMs with ext4 at 30-70% of full size, and variants alternated. The disks share a
+host and drift by tens of percent within minutes, so CPU time ranks the options better than the rate does. Some
+prototype runs combined one option that affects only writes with one that affects only reads. The prototypes are in
+[experiments/](../experiments/README.md), and docs/performance.md has the final figures.
 
-## Replicas
+## The slow ingest of 8 streams
+
+On the 32-core VM, 8 streams of 2 GB reached 64-82% of `fio`, and direct writes seemed slower than buffered ones. The
+suspects were the order of the runs, discards, and interleaved size-extending writes. All three were wrong. Three
+alternating runs at full size:
+
+| Writer of 32 GB | GB/s at the disk |
+|---|---|
+| Buffered (`baseline`) | 1.14, 1.04, 1.16, at 1.47-1.54 CPU-s/GB |
+| Direct | 1.16, 1.02, 1.16, at 0.99-1.02 CPU-s/GB |
+| Direct, with `fallocate` 256 MiB ahead | 1.14, 0.98, 0.92 |
+| Direct, right after `fio` and the delete of its files (one run) | 1.50; nothing was discarded meanwhile |
+| `fio`, 16 files of 2 GB | 0.96, 0.96, 0.94 |
+| `fio`, 8 files of 2 GB: the former roofline (one run) | 1.24 |
+
+The rate by second explains it. In all ten uploads the disk took the first 14 GB or so at up to 4 GB/s, then 0.4 GB/s
+for 11 to 26 s, and then sped up again. So a cache below the VM throttles its writers, and the former roofline wrote
+little more than that cache holds. `fio` now writes the ingest's files and bytes, and for the mixed load it repeats the
+preload and the bytes read and written. On an 8-core VM, `fio` without `fallocate` reached 3.13, 2.33 and 2.23 GB/s,
+against 3.35, 2.65 and 2.02 with it.
+
+That makes the comparison fair, but not stable. In the final runs, on a host whose CPUs were also contended, the same
+`fio` job gave 1.48, 1.64 and 0.81 GB/s, and one FTA version gave 1.14 to 1.99. A ratio from such a disk says little, and
+the mixed load's 140-220% shows that its `fio` job is no upper bound either.
+
+**Open.** In those final runs the new version was slower than `b34f50a` in two of three ingests and in all three single
+uploads. The two never ran after the same predecessor. On 8-core VMs the changes did not lower either rate (ingest with
+the small send buffer: 1.28, 1.12, 1.13 GB/s against 1.23, 1.13, 1.05; one upload: 0.96, 0.95 against 0.85, 0.88). A
+regression on the large machine is not excluded. The test is `--scenarios ingest,cli` alone, in both versions.
+
+## Writes
 
 | Change, by itself | Before | After | Kept |
 |---|---|---|---|
-| `O_DIRECT` writes, one buffer in flight while the next fills | 1.26-1.42 CPU-s/GB; 0.99-1.21 GB/s | 0.88-0.99; 1.07-1.18 GB/s (6 pairs) | Yes |
-| `O_DIRECT` reads, one buffer ahead | 3.0-3.7 CPU-s/GB; 0.58-0.78 GB/s | 0.44-0.70; 2.0-4.1 GB/s | Yes |
-| Buffers of 8 MiB, not 2 | 0.75-1.06 CPU-s/GB; 1.20-1.34 GB/s | 0.69-0.83; 1.38-1.53 GB/s | 4 MiB, the device's largest request, to halve the memory |
-| `fallocate` 128 MiB ahead | 1.20-1.34 GB/s | 1.13-1.29 GB/s | No |
-| `SO_RCVLOWAT`, for one wake-up per buffer | 0.62-0.69 CPU-s/GB | 0.67-0.75 | No |
-| Both tape copies from one disk read: the same replica, through the page cache | Mixed load: 1.90-2.58 GB/s moved | 1.57-2.31 (4 pairs); it saved up to 19% of the device's bytes | No |
+| `O_DIRECT`, one buffer in flight while the next fills | 1.26-1.42 CPU-s/GB; 0.99-1.21 GB/s | 0.88-0.99; 1.07-1.18 GB/s (6 pairs) | Yes |
+| Buffers of 8 MiB, not 2 | 0.75-1.06 CPU-s/GB; 1.20-1.34 GB/s | 0.69-0.83; 1.38-1.53 GB/s | 4 MiB, the device's largest request |
+| Non-temporal stores into that buffer | 0.96, 0.94, 0.94 CPU-s/GB | 0.85, 0.92, 0.84 | Yes |
+| Send buffer of 512 KiB | The same | 0.84, 0.86, 0.91 | Yes, on short links |
+| io_uring in place of a thread per buffer | The same | 0.93, 0.92, 0.93; no higher rate | No |
+| `fallocate` | The same | 0.94, 0.95, 0.92; no higher rate | No |
+| The peer receives whole blocks | The same | 0.94, 0.91, 0.96 | No |
+| `SO_RCVLOWAT` | 0.62-0.69 CPU-s/GB | 0.67-0.75 | No |
 
-The cost of cold reads is probably the first touch of each page, which a VM pays with a fault in its host. On the
-32-core VM the first buffered run cost 3.1 CPU-s/GB and the later ones 0.7, the same as direct reads. So direct reads
-remove a worst case and spare the cache; they do not beat a warm page allocator. A file that is read a third time goes
-through the cache, so that a hot file is served at memory speed.
+With the small send buffer, io_uring saved more: 0.82 and 0.79 CPU-s/GB against 0.86 and 0.88. That is 2-8% for a new
+dependency, and the threads would have to stay for systems that disable io_uring.
 
-The profile of ingest and reads is led by the copy out of the socket, then by wake-ups; CRC32C is a fifth of that copy.
-The wake-ups suggested `SO_RCVLOWAT`, and that guess was wrong. The remaining distance to XRootD's GET has not been
-attributed; the two checksums, which it skips, explain about 0.05 CPU-s/GB.
+**Chain or fan-out.** They differ only if the gateway holds no replica, which the prototype forces. A chain speeds up one
+stream to a RAM disk, from 0.76, 0.71, 0.77 to 0.97, 1.03, 1.10 GB/s, because the gateway's thread sends once. With 8
+streams it is slower: 1.20 and 1.06 GB/s against 1.42 and 1.12. The usual placement, with a local replica, is as fast as
+the chain (1.00, 1.07, 1.14), so the fan-out stays. This is on loopback; a saturated gateway link would favor the chain.
 
-**Unresolved.** Direct writes were expected to be faster too. Once they were slower (1.45 against 1.99 GB/s, where `fio`
-allowed 1.37), and on the 32-core VM 8 streams of 2 GB ran at 0.43-0.46 GB/s against 0.44, 0.80 and 0.82. There, only the
-new code ran right after `fio`, and two streams reached 0.82. Nine alternating pairs of 4 to 10 GB, three of them on a
-32-core VM, showed no difference. Either 16 interleaved direct streams suit the storage below that VM less well than
-writeback does, or the order of the runs did it. The test is `--scenarios ingest` alone, at full size, in both versions.
-That 32-core run still had `SO_RCVLOWAT`.
+## Reads
 
-## Alternatives that were not built
+`O_DIRECT` reads, one buffer ahead, cut cold reads from 3.0-3.7 to 0.44-0.70 CPU-s/GB. A VM pays for the first touch of
+a page with a fault in its host, and direct reads touch no new pages. A file that is read a third time goes through the
+cache. Feeding both tape copies from one cached read saved up to 19% of the device's bytes, but lowered the mixed load
+from 1.90-2.58 to 1.57-2.31 GB/s (4 pairs).
 
-| Alternative | Evidence |
-|---|---|
-| io_uring in place of a thread per write | What it would add is queue depth. In `fio`, one stream of 2 MiB writes reached 2.67, 2.62 and 2.64 GB/s at depths 1, 2 and 4 |
-| Zero-copy sends | nginx uses `sendfile` and needs 0.39-0.42 CPU-s/GB, as XRootD does. A block must be read to be verified, and `sendfile` would then send bytes other than the verified ones if the page were reloaded |
-| Chained replication | With two replicas, one of them on the gateway, a chain and a fan-out are the same. Not measured |
-| Several streams per transfer | One upload already exceeds half of `fio`'s write rate. It would help on long links. Not measured |
+The profile of a GET from the page cache: `pread` 29%; allocating and clearing socket pages 15%; the copy into them 8%;
+CRC32C 9%; Adler-32 7%; the rest is TCP and wake-ups. From disk there is no `pread` copy, but CRC32C takes 19% (0.13
+CPU-s/GB), because it is the first to load the bytes from memory. XRootD uses `sendfile`, and never loads them. About a
+third of its time, and a fifth of FTA's, is in the timers with which BBR, these VMs' default, paces packets.
+
+| CPU-s/GB with BBR, three runs | From disk | From the page cache | Kept |
+|---|---|---|---|
+| XRootD | 0.40, 0.37, 0.40 | 0.28, 0.28, 0.28 | |
+| FTA before | 1.04, 1.14, 0.92 | 0.51, 0.58, 0.55 | |
+| Send buffer of 512 KiB | 0.63, 0.80, 0.69 | 0.42, 0.45, 0.37 | Yes |
+| The same of 256 KiB; of 1 MiB (two runs) | 0.81, 0.76; 0.92, 0.81 | 0.42, 0.37; 0.56, 0.61 | No |
+| `TCP_NOTSENT_LOWAT` of 256 KiB | 0.83, 1.03, 1.16 | 0.58, 0.58, 0.61 | No |
+| No Adler-32 | 0.97, 1.10, 0.78 | 0.51, 0.55, 0.54 | No: only it covers the hop from a peer |
+| Prefetch ahead of CRC32C | 0.77, 0.92, 1.06 | 0.63, 0.54, 0.54 | No |
+| io_uring | 0.88, 0.84, 0.91 | Not used | No; with the small send buffer 0.69, 0.75 against 0.71, 0.81 |
+| Verify a mapping, then `send` | 4.0, 4.1, 4.1 | 0.53, 0.51, 0.50 | No |
+| Verify a mapping, then `vmsplice` | 2.4, 2.6, 2.8 | 0.52, 0.49, 0.55 | No |
+| Verify a mapping, then `MSG_ZEROCOPY` | 3.4, 2.4, 2.9 | 2.5, 1.8, 1.9 | No. Loopback copies anyway; not tried with a NIC |
+
+The guess was that the small send buffer wins by staying in the L2 cache. It was wrong: with Reno, which does not pace,
+it gains nothing (0.39, 0.38 with and without). It avoids the pacing timers. It also caps a stream at 512 KiB per round
+trip, so it applies only if the handshake took at most 50 us. Loopback takes 12-34 us; no real LAN was measured.
+
+BBR hides how large the distance is. With Reno, on another VM, two runs:
+
+| CPU-s/GB with Reno | From disk | From the page cache |
+|---|---|---|
+| FTA | 0.52, 0.53 | 0.25, 0.24 |
+| Mapping and `vmsplice` | 3.2, 3.1 | 0.18, 0.19 |
+| The same without Adler-32 | 1.8, 2.2 | 0.15, 0.15 |
+| XRootD | 0.13, 0.17 | 0.07, 0.09 |
+
+**So no verified GET met the CPU target.** With no copy and one checksum it still costs twice XRootD's whole transfer.
+That variant is also unsafe: the socket refers to pages that a write to the file can change after their verification,
+and a truncated replica raises `SIGBUS`.
+
+## One transfer
+
+One thread of the gateway receives, forwards, checksums and copies an upload. On a RAM disk (ext4 on a loop device over
+touched memory; a new tmpfs file ran at 0.17 GB/s, for the page faults), `fta put` ran at 1.11-1.12 GB/s. The small send
+buffer gave 1.45 and 1.71. A second thread in the gateway gave 1.27 and 1.29, but needs larger blocks for every upload,
+and was not kept. On these disks, neither exceeds 0.96.
+
+`fta get` spends 64% of its CPU time in `pwrite` to the local file in tmpfs, and 18% in `recv`. Writing on a second
+thread was expected to hide the latter, and lost: a median of 0.91 GB/s against 1.05 (8 pairs).
+
+Four ranges at once gave 1.02, 1.11, 1.37 GB/s against 0.99, 1.01, 1.10 on loopback. Through a relay on another VM,
+where one TCP stream is limited, they gave 64, 90, 78 MB/s against 56, 54, 48. That is a gain for one file on a slow
+path. It was not kept: a partial file would no longer be a prefix that `get` can resume, and `-j` already uses several
+streams for several files. An upload in several streams would need a new protocol, and was not built.
 
 ## Drives
 
@@ -52,14 +127,39 @@ Percent of the 400 MB/s cap, with 1 GB files and with 10 MB files. Each row adds
 | Commands of 2 MiB, not 256 KiB (one run) | 65; 66 | 86; 84 |
 | Drop the tape file's pages 64 MiB behind the head (one run) | 95; 92 | 92; 93 |
 | Reuse the chunks; mounts of 2 GB, not 1 (three runs) | 96.5-97.8; 95.5-96.5 | 96.8-98.2; 97.1-97.3 |
+| The same at full size (two runs) | 96.4-96.6; 97.0-97.5 | 97.3-98.3; 96.9-98.4 |
+| Wake the fetch threads once per quarter buffer (two runs) | 98.0-98.7; 98.4-98.8 | 97.0-98.5; 97.4-97.5 |
+| Commands of 4 MiB (two runs; not kept) | 98.1-98.3; 98.1-98.5 | 98.8-98.9; 97.6-98.1 |
 
-The guess was that the gaps between commands cost the most. It was the allocation of pages for the tape file, inside
-the command. Larger commands alone made reads worse, because the drive's thread cleared and freed a 2 MiB string for
-each. Of the 4% that 10 MB files still lose, 1.2-2.4 points are waits for data or the catalog, including the start of the
-mount. The drive's timing rules did not change.
+The first guess was that the gaps between commands cost the most. It was the allocation of pages for the tape file,
+inside the command. After that was fixed, timers in the drive showed gaps of 1.4-2.2% when writing: the drive's thread
+woke the fetch threads after every command. They are now 0.3-0.5%, and most of the rest is the start of the mount.
+Reading 10 MB files loses 0.7-0.9% in gaps, about 1.5% in waits for the catalog and for buffer space, and up to 3%
+in late commands at the start of a mount. The drive's timing rules did not change.
+
+## Stalled clients
+
+One run without stalled clients and then one with them gave 86-152%: the first was cold, and each lasts seconds. The
+first run of one cluster also had 44 retries, but no error. The benchmark now warms up and alternates three runs of each
+kind: 101 and 91%, without retries. One run with 1 MB files on a shared 32-core VM gave 75%, and was not profiled.
 
 ## Commands
 
-A plain `ls` computed the locality of every file and printed only names. For 100,000 files it takes 0.86 s with
-`is_names_only`, where `ls -l` takes 3.0 s. `put -r` stores about 1,100 small files a second on 8 cores that also run the
-whole cluster; it has not been profiled.
+A plain `ls` computed the locality of every file and printed only names; `is_names_only` made it 3.5 times faster. A
+million entries still took 10.4 s, and 27 s with `-l`, because catalog, gateway and client worked on one page in turn.
+The client now requests up to 8 pages at once, by `skip_count`: 2.8 and 6.7 s. Each page has its own snapshot, so pages
+overlap by 16 entries, and one that does not reach back to its predecessor is discarded.
+
+`put -r` of 4 KiB files saturates 8 cores that run the whole cluster: PostgreSQL takes half, and `ftad` 30%, of which a
+quarter is `fdatasync`. PostgreSQL's time follows the number of batches: 2.9 ms per file at `-j 64`, and 1.6 at `-j 256`.
+
+| 10,000 files, drives down, three runs, s | `put -r` | `get -r` |
+|---|---|---|
+| 64 jobs, rotating over the gateways | 6.5, 5.1, 5.5 | 2.7, 2.5, 2.3 |
+| 64 jobs, one gateway | 5.1, 4.7, 5.7 | 2.3, 2.4, 2.6 |
+| 128 jobs, one gateway: the default now | 3.5, 3.7, 4.5 | 1.9, 1.7, 2.0 |
+| 256 jobs, one gateway | 3.2, 3.8, 3.7 | 1.3, 1.6, 1.4 |
+
+256 jobs come too near to a limit of 1,024 file descriptors. The gain of one gateway is within the noise with three
+gateways; it is kept because rotation over hundreds would leave one file per batch. With the drives archiving on the same
+cores, the one final pair showed almost no gain: 8.6 against 8.3 s.
