@@ -111,6 +111,9 @@ RC_GTEST_PROP(PolicyProperty, IncrementalViewsEqualASnapshot, ()) {
   ClusterState state(before.settings);
   state.apply_view(before.view);
   state.apply_view(changes);
+  ClusterState snapshot(after.settings);
+  snapshot.apply_view(after.view);
+  state.user_drive_count = snapshot.user_drive_count;  // A moving average, which depends on the earlier views.
   state.buffer = before.buffer;
   std::set<TapeId> actual_ids;
   std::set<TapeId> expected_ids;
