@@ -125,6 +125,33 @@ def build_nearly_full(scenario: Scenario) -> None:
     scenario.add_operation(50, "delete", "prod", paths=paths[::2])
 
 
+def add_churn(scenario: Scenario, paths: list[str], files_per_s: float, duration_s: float) -> None:
+    """Each new file replaces a random live one."""
+    for time_s in scenario.draw_times(files_per_s, duration_s):
+        index = scenario.random.randrange(len(paths))
+        scenario.add_operation(time_s, "delete", "prod", paths=[paths[index]])
+        paths[index] = f"/new/{index % 80}/f{len(scenario.operations)}"
+        scenario.add_operation(time_s, "put", "daq", path=paths[index], size=scenario.draw_size())
+
+
+def build_churn(scenario: Scenario) -> None:
+    """Like soak.py: files are replaced on 40 tapes per pool that are 80% live. Use --tick-cycles 0.1."""
+    scenario.cluster.update(drives=8, tapes=80, tape_capacity_bytes=25_000_000, preload_capacity_bytes=25_000_000,
+                            buffer_capacity_bytes=112_000_000, drive_rate_bytes_per_s=400 * 10**6, mount_s=0.1,
+                            unmount_s=0.1, full_locate_s=0.2, flush_s=0.02, reclaim_deadline_s=300)
+    scenario.size_range = (1, 200_000)
+    add_churn(scenario, scenario.add_preloads(34, 235), 21, 1800)
+
+
+def build_mixed_capacities(scenario: Scenario) -> None:
+    """Ingest fills the pool while only a small tape is scratch. Then half of every large tape is deleted."""
+    scenario.cluster.update(drives=8, tapes=24, tape_capacity_bytes=6_000_000, preload_capacity_bytes=600_000,
+                            buffer_capacity_bytes=50_000_000)
+    scenario.add_operation(1, "delete", "prod", paths=scenario.add_preloads(2, 8))
+    paths = [path for dataset in scenario.add_ingest(1, 1200).values() for path in dataset]
+    scenario.add_operation(1500, "delete", "prod", paths=scenario.random.sample(paths, len(paths) // 2))
+
+
 def build_placed_datasets(scenario: Scenario) -> None:
     """Recalls of datasets that the system placed, one at a time: read_orders counts the mounts that they need."""
     scenario.cluster["buffer_capacity_bytes"] = 10_000_000
