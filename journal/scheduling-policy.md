@@ -144,8 +144,101 @@ the margin at load 5. A dataset on fewer tapes is also read by fewer drives, so 
 The archive gate sets a floor: at load 5 the largest detector delivers an average dataset in 6 s, and writing its 330
 drive-seconds within 30 s takes about 10 tapes.
 
-## Not tried yet
+### Several datasets per tape
 
-- Reading the rest of a popular dataset while its tape is loaded. Requests follow a Zipf law, and a further file costs
-  1.5 s against about 20 s for a mount.
-- Assigning datasets to write mounts in the leader, which would need no idle drives.
+The claim above remembered one dataset, so a mount that served two of them kept taking on a third. A job of a dataset
+that is already on the tape costs nothing, so the tape should remember several. Read mounts in `placed_datasets`:
+
+| Claim rule, each added to the row above | Read mounts | Archive p99 | Campaign p99 |
+|---|---|---|---|
+| Current | 292/290/309 | 15 | 48/50/44 |
+| The mount remembers 4 datasets, and never waits | 271/277/294 | 15 | 48/52/47 |
+| It takes on another only when that job is 8 s old (with 1 dataset: 209/195/209) | 155/152/150 | 19 | 69/82/74 |
+| The tape remembers them between mounts | 138/133/141 | 19 | 76/80/74 |
+| The wait is 0, 4 or 8 s for a dataset on 0, 1 or more mounted tapes | 117/114/113 | 18 | 84/85/89 |
+| As in `experiments/dataset-placement.patch`: 8 datasets, and waits only while a tenth of the drives are idle | 110/111/120 | 18 | 84/87/85 |
+| `cta` with the current claim | 275/281/308 | 20 | 45/57/48 |
+| `cta` claiming in arrival order, as its rule says | 284/285/302 | 20 | 35/34/34 |
+| `cta` with 4 datasets per tape and no wait | 179/193/219 | 22 | 74/73/67 |
+
+That is 39 to 40% of the baseline. A dataset on fewer tapes is read by fewer drives, so a lone recall takes longer.
+
+- Waiting whatever the load raised campaign p99 at load 5.25 from 122 to 140 (mean of 4 seeds), hence the condition on
+  idle drives. Some cost remains at load 5.5: 187 against 176 with a threshold of 30% idle (mean of 10).
+- Letting a tape's own jobs pass others that are up to 8 s older, however old those are, cost 2 s of archive p99 at load 5
+  and 28 s in `drain_outage`. The patch limits the oldest job's age instead.
+- Choosing the copy with fewer tapes gains nothing: `placed_datasets` is unchanged, and load 5.25 has 1,850 to 1,870
+  read loads against 1,869. The two copies are spread alike.
+
+The patch passes the catalog tests and the scheduler's and replayer's system tests. One real run at load 5.25 (seed 40)
+had no violation, and waits of 28.9, 45.2 and 133, which misses the interactive gate by 0.2 s. It is not in the product
+because the fault campaign and three seeds at each load have not run on it.
+
+## Drives that cannot be fed
+
+`slow_network` offers 8 GB/s to 400 drives of 400 MB/s, and `--transfer-slowdown` divides their real rate. The scheduler
+compares each recorded batch with the time that its mount spent writing or waiting for data. Archive p99, one seed:
+
+| Slowdown | Nominal rate | Mounts by the observed rate | Claims by the mount's own rate | Both (chosen) |
+|---|---|---|---|---|
+| 2 | 12 | 8 | 9 | 6 |
+| 4 | 25 | 14 | 17 | 7 |
+| 8 | 51 | 26 | 33 | 9 |
+
+The first guess was that the number of mounts was the whole problem. A claim of 3 nominal seconds is 24 s of work at an
+eighth of the rate, which no other drive can take. Waits for the catalog do not count, since more mounts would add to them.
+
+## Reading ahead in a hot dataset
+
+`experiments/read-prefetch.patch`, in the simulator and on top of the placement patch: when its queue is empty, a read
+mount reads the tape's other files of each dataset that has had N small requests. Load 5.5, mean of 5 seeds:
+
+| N | Read loads | Drive-seconds of reads | Archive p99 | Interactive p99 | Campaign p99 |
+|---|---|---|---|---|---|
+| Off | 1,881 | 17,511 | 28.7 | 51.2 | 191 |
+| 3 | 1,715 | 24,406 | 35.7 | 62.8 | 241 |
+| 6 | 1,778 | 20,354 | 30.4 | 54.9 | 211 |
+| 12 | 1,812 | 18,667 | 29.1 | 52.1 | 178 |
+| 6, and preemptible | 1,872 | 18,280 | 29.3 | 51.7 | 175 |
+
+It loses. A load with its locate, rewind and unload takes about 16 s, and each one saved costs 41 s of reading at N = 3,
+28 s at 6 and 17 s at 12. The guess of "1.5 s against 20 s" forgot that most files read ahead are never requested.
+
+## Load 5.5 again
+
+One real seed missed only the interactive gate, but six simulated seeds average 28, 51 and 170, so the campaign gate
+fails too. With the placement patch, 13 single changes of a constant and 10 combinations were tried. Those that help:
+
+| Change, added to the row above; mean of 10 seeds | Archive p99 | Interactive p99 | Campaign p99 | Seeds that pass |
+|---|---|---|---|---|
+| None | 28.8 | 51.7 | 187 | 1 |
+| `spare_drive_share` 0.3, `rate_window_cycles` 2 | 28.5 | 51.5 | 179 | 1 |
+| `write_interrupt_priority` 0.8, `loaded_tape_factor` 1.2 | 28.0 | 49.0 | 175 | 1 |
+| `interactive_wait_cycles` 1.15 | 28.1 | 46.5 | 177 | 2 |
+
+No combination passes more than 2 seeds, and none saves over 4% of the mounts. The work takes about 154,000
+drive-seconds, and the trace has 144,000, so every order leaves a backlog and only moves it between the gates. The last
+row also passes 5 of 5 seeds at load 3 with the 600 s deadline, against 4 of 5; it has not run on the real cluster.
+
+## A month at full size
+
+The run was bound by the reclaim plan: over 65% of the samples of a late profile. It scanned 14,000 tapes and sorted the
+7,000 dirty ones twice at every tick, with the deadline months away. Early in the run, the event queue (a tree with all
+operations) and the sort of idle drives (a cost computed at each comparison) took 11% each. The placement patch
+also plans every half cycle unless the deadline or scratch is short, filters before it sorts, computes the keys once,
+and keeps only drive actions in a heap. These were changed together. A run then takes 9 to 11 CPU-minutes; the earlier
+build was stopped unfinished after 20. docs/scheduling.md has the results. The 90-day reclaim delay equals that of
+`small_month`, and the other two are within 3% of it.
+
+## The last free space
+
+`mixed_capacities` fills a pool whose remaining scratch tape is a tenth of the others' size. The rule "hold back one
+scratch tape" is satisfied, no repack fits, and 12 of 20 seeds stall for good. A repair that writes to the spare has the
+same effect, since ingest may then fill the rest of it. A way out without free space would have to drop a copy before
+rewriting it, so the space must be reserved.
+
+`experiments/repack-reserve.patch` reserves bytes: what the running repacks need, plus the largest tape less the
+capacity that they will free. Ingest gets no tape that would break this, and its mounts stop if it is broken. No seed of
+20 stalls, and `churn` needs as many mounts as before. A second spare tape was tried too, and nearly doubled the mounts of
+`churn` (12,951 against 6,995), because early repacks start at twice the spare count. The fault campaign has not run on
+the patch, so it is not in the product.

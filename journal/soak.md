@@ -17,7 +17,11 @@ until the client's timeout of 120 s. The script deleted the cluster, so **the ca
 it now prints the status and the tapes on a failure. Repack admission counted the free space of tapes that ingest mounts
 were filling, and ignored framing. Two repacks could then share room for one, so neither freed its tape. 6512c55 closes
 those paths, each with a policy test. The old code stalled in one run of two, so one good run is weak evidence for the fix.
-There is still no way out once a pool has no free space at all, other than `fta tape add`.
+The simulator gives stronger evidence. With that commit's changes undone, `nearly_full` with `--tick-cycles 0.1 --set tapes=420
+--set reclaim_deadline_s=1000` stalls on 11 of 20 seeds (2 more were stopped after 25 s), and with them on none. `churn`, which
+imitates this soak, stalls on no seed of 20 with either logic. With `--tick-cycles 0.5 --transfer-slowdown 20 --set tapes=74
+--set reclaim_deadline_s=60` it stalls on 6 of 6 without the fix, and on none with it.
+A pool can still lose its last free space in another way; see [scheduling-policy.md](scheduling-policy.md#the-last-free-space).
 
 ## Growth
 
