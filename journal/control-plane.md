@@ -61,7 +61,7 @@ function is no longer among the calls over 15 ms.
 
 ## The audit
 
-`check_invariants` is the whole time: the statement alone took 117 s on 10 million files, while a second audit took
+With an empty buffer, `check_invariants` is the whole time: the statement alone took 117 s on 10 million files, while a second audit took
 103 s. The profile on 2 million files is flat:
 
 | Check | Share |
@@ -82,3 +82,13 @@ function is no longer among the calls over 15 ms.
 
 None gains, so it stays at about 10 us a file on one core. Parallel workers were not measured. They would take cores from
 clients, and a parallel hash join fails where `/dev/shm` is small.
+
+With 1.1 million replicas on each buffer node the audit takes 182 s, and the catalog is idle for most of it. A node was
+then 80% idle and reading 43 MB/s, with one thread waiting for a file read. Concurrent reads were not tried.
+
+## Hot tapes
+
+With half the jobs on ten tapes, the other drives' p10 and median rates were within 1% of the reference in one run, and the
+minimum 6% lower. In the last run the total was 6% lower, and the drives 11 to 18% lower, against a reference of only 28
+mounts: at 12,000 files/s most mounts end inside the window. The cause of the 6% was not profiled. The runs follow each other
+on one catalog, so a comparison in alternating order, with a shorter window, is still needed.
