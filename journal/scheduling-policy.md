@@ -226,8 +226,9 @@ The run was bound by the reclaim plan: over 65% of the samples of a late profile
 7,000 dirty ones twice at every tick, with the deadline months away. Early in the run, the event queue (a tree with all
 operations) and the sort of idle drives (a cost computed at each comparison) took 11% each. The placement patch
 also plans every half cycle unless the deadline or scratch is short, filters before it sorts, computes the keys once,
-and keeps only drive actions in a heap. These were changed together. A run then takes 9 to 11 CPU-minutes; the earlier
-build was stopped unfinished after 20. docs/scheduling.md has the results. The 90-day reclaim delay equals that of
+and keeps only drive actions in a heap. These were changed together. A run then takes 9 to 11 CPU-minutes. On
+another machine the earlier build took 14 for the 14-day deadline, and its 90-day run was stopped unfinished after 20, so
+the gain is not measured like for like. docs/scheduling.md has the results. The 90-day reclaim delay equals that of
 `small_month`, and the other two are within 3% of it.
 
 ## The last free space
