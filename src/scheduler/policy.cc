@@ -59,7 +59,7 @@ std::vector<TapeId> select_expedited_tapes(const ClusterState& state, const std:
   return {tape_ids.begin(), tape_ids.end()};
 }
 
-// Stops the reads that only blocked users need, and the writes that would make a tape too long to repack in time.
+// Stops the reads that only blocked users need, and the writes that would leave repack too little time or space.
 void stop_obsolete_mounts(const ClusterState& state, const ReclaimPlan& plan, catalog::ApplyDecisions& decisions) {
   const auto is_blocked = [&](const QueueSummary& queue) {
     return std::ranges::binary_search(*decisions.blocked_users, queue.user);
@@ -70,6 +70,7 @@ void stop_obsolete_mounts(const ClusterState& state, const ReclaimPlan& plan, ca
     bool should_stop = false;
     if (drive.mount->kind == MountKind::write) {
       should_stop = !can_repack_after_write(state, *tape, 0) && !plan.exhausted_pool_ids.contains(tape->pool_id);
+      should_stop |= !drive.mount->is_repack && plan.overcommitted_pool_ids.contains(tape->pool_id);
     } else if (drive.mount->kind == MountKind::read && !decisions.blocked_users->empty()) {
       const auto queues = state.recall_queues.find(tape->tape_id);
       should_stop = queues != state.recall_queues.end() && std::ranges::all_of(queues->second, is_blocked);

@@ -97,6 +97,28 @@ TEST_F(PolicyTest, KeepsTheSpareTapeForRepack) {
   EXPECT_THAT(decide_mounts().mounts, ElementsAre(testing::Field(&catalog::MountDecision::is_repack, true)));
 }
 
+TEST_F(PolicyTest, KeepsASpareThatARepairHasWrittenTo) {
+  add_drives(2);
+  add_written_tape();
+  const TapeId tape_id = add_written_tape(0.01).tape_id;
+  add_queue(QueueKind::archive, 1, "", 5);
+  EXPECT_THAT(decide_mounts().mounts, IsEmpty());
+  delete_bytes(view.tapes.front(), 0.02, 100);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(TapeId{1}));
+  const MountId mount_id = add_mount(0, MountKind::write, tape_id, 1);
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, ElementsAre(mount_id));
+}
+
+TEST_F(PolicyTest, KeepsALargeTapeIfTheOtherSparesAreSmall) {
+  add_drives(4);
+  add_written_tape();
+  add_scratch_tapes(1);
+  for (int index = 0; index < 3; ++index) add_scratch_tapes(1).capacity_bytes /= 10;
+  add_queue(QueueKind::archive, 1, "", 500);
+  EXPECT_THAT(decide_tapes(MountKind::write), ElementsAre(TapeId{3}, TapeId{4}, TapeId{5}));
+  EXPECT_THAT(alarms, Contains(HasSubstr("no scratch tape")));
+}
+
 TEST_F(PolicyTest, ServesANewSmallRequestBeforeAnOldCampaign) {
   add_drives(2);
   add_mount(0, MountKind::read, add_recalls("a", 50, 1e4), 1);

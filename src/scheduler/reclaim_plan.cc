@@ -152,7 +152,13 @@ class RepackStarter {
   int started_copy_count_ = 0;  // Of last_tape_, itself included.
 };
 
-bool is_low_on_scratch(const PoolSpace& space) { return space.scratch_count <= 2 * space.spare_count; }
+bool is_exhausted(const PoolSpace& space) {
+  return space.scratch_count <= space.spare_count || space.free_bytes - space.reserved_bytes < space.max_scratch_bytes;
+}
+
+bool is_low_on_scratch(const PoolSpace& space) {
+  return space.scratch_count <= 2 * space.spare_count || is_exhausted(space);
+}
 
 void start_early_repacks(const ClusterState& state, std::vector<ReclaimTask> tasks, const ReclaimPlan& plan,
                          RepackStarter& starter) {
@@ -204,20 +210,28 @@ std::vector<TapeId> select_verify_tapes(const ClusterState& state) {
 
 PoolSpace measure_pool_space(const PoolState& pool) {
   PoolSpace space;
+  int64_t total_bytes = 0;
+  int64_t returning_bytes = 0;  // The capacity that the running repacks will free.
   for (const TapeState* tape : pool.tapes) {
     space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
+    total_bytes += tape->capacity_bytes;
     if (tape->is_repacking && !tape->is_disabled) {
+      returning_bytes += tape->capacity_bytes;
       ++space.repacking_count;
       space.repacking_bytes += get_live_length(*tape);
     }
     if (!tape->is_appendable()) continue;
     space.free_bytes += get_repack_target_bytes(*tape);
-    space.scratch_count += tape->is_scratch && !(tape->has_mount() && tape->drive->mount->kind == MountKind::write);
+    if (!tape->is_scratch || (tape->has_mount() && tape->drive->mount->kind == MountKind::write)) continue;
+    ++space.scratch_count;
+    space.max_scratch_bytes = std::max(space.max_scratch_bytes, tape->capacity_bytes);
   }
   const int64_t needed_count =
       (space.repacking_bytes + space.max_capacity_bytes - 1) / std::max<int64_t>(1, space.max_capacity_bytes);
   const int64_t tape_count = pool.tapes.size();
   space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / 200, needed_count);
+  const int64_t next_repack_bytes = std::min(space.max_capacity_bytes, total_bytes - space.max_capacity_bytes);
+  space.reserved_bytes = space.repacking_bytes + std::max<int64_t>(0, next_repack_bytes - returning_bytes);
   return space;
 }
 
@@ -242,7 +256,8 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
   RepackStarter starter(state, plan);
   for (const auto& [pool_id, pool] : state.pools) {
     const PoolSpace& space = starter.get_space(pool_id);
-    if (space.scratch_count > space.spare_count) continue;
+    if (space.free_bytes < space.reserved_bytes) plan.overcommitted_pool_ids.insert(pool_id);
+    if (!is_exhausted(space)) continue;
     plan.exhausted_pool_ids.insert(pool_id);
     plan.alarms.push_back(fmt::format("pool {} has no scratch tape for new files ({} held back for repack)", pool_id,
                                       space.scratch_count));

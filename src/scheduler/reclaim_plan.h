@@ -10,8 +10,12 @@ struct PoolSpace {
   int spare_count = 0;    // How many scratch tapes only repack may take.
   int repacking_count = 0;
   int64_t max_capacity_bytes = 0;
+  int64_t max_scratch_bytes = 0;
   int64_t free_bytes = 0;       // Without the tapes that have an ingest mount.
   int64_t repacking_bytes = 0;  // The tape space that the running repacks still need.
+  // The part of free_bytes that ingest must leave, so that those finish and any tape can be repacked afterwards.
+  // spare_count alone does not ensure this: a spare can be small, disabled, or partly used by a repair.
+  int64_t reserved_bytes = 0;
 };
 
 PoolSpace measure_pool_space(const PoolState& pool);
@@ -28,7 +32,8 @@ struct ReclaimPlan {
   double max_priority = 0;
   std::vector<TapeId> erase_tape_ids;
   std::vector<TapeId> verify_tape_ids;
-  std::set<PoolId> exhausted_pool_ids;  // Ingest can get no new tape.
+  std::set<PoolId> exhausted_pool_ids;      // Ingest can get no new tape.
+  std::set<PoolId> overcommitted_pool_ids;  // Ingest mounts hold reserved space, and must stop.
   std::vector<std::string> alarms;
 
   // Repack can read from another copy, whose tape has no priority of its own.

@@ -110,8 +110,12 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   std::ranges::partial_sort(ranked_tapes, ranked_tapes.begin() + sorted_count);
   ranked_tapes.resize(sorted_count);
   std::vector<const TapeState*> tapes;
+  int64_t unreserved_bytes = space.free_bytes - space.reserved_bytes;
   for (const auto& [rank, tape] : ranked_tapes) {
-    if (!tape->is_scratch || scratch_count-- > 0) tapes.push_back(tape);
+    if (!is_repack && tape->get_free_bytes() > unreserved_bytes) continue;
+    if (tape->is_scratch && scratch_count-- <= 0) continue;
+    unreserved_bytes -= tape->get_free_bytes();
+    tapes.push_back(tape);
   }
   return tapes;
 }
