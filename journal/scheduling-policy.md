@@ -238,8 +238,7 @@ scratch tape" is satisfied, no repack fits, and 12 of 20 seeds stall for good. A
 same effect, since ingest may then fill the rest of it. A way out without free space would have to drop a copy before
 rewriting it, so the space must be reserved.
 
-`experiments/repack-reserve.patch` reserves bytes: what the running repacks need, plus the largest tape less the
+The policy now reserves bytes: what the running repacks need, plus the largest tape less the
 capacity that they will free. Ingest gets no tape that would break this, and its mounts stop if it is broken. No seed of
 20 stalls, and `churn` needs as many mounts as before. A second spare tape was tried too, and nearly doubled the mounts of
-`churn` (12,951 against 6,995), because early repacks start at twice the spare count. The fault campaign has not run on
-the patch, so it is not in the product.
+`churn` (12,951 against 6,995), because early repacks start at twice the spare count.
