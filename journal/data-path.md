@@ -33,10 +33,32 @@ That makes the comparison fair, but not stable. In the final runs, on a host who
 `fio` job gave 1.48, 1.64 and 0.81 GB/s, and one FTA version gave 1.14 to 1.99. A ratio from such a disk says little, and
 the mixed load's 140-220% shows that its `fio` job is no upper bound either.
 
-**Open.** In those final runs the new version was slower than `b34f50a` in two of three ingests and in all three single
+**Is the new version slower?** In those final runs the new version was slower than `b34f50a` in two of three ingests and in all three single
 uploads. The two never ran after the same predecessor. On 8-core VMs the changes did not lower either rate (ingest with
-the small send buffer: 1.28, 1.12, 1.13 GB/s against 1.23, 1.13, 1.05; one upload: 0.96, 0.95 against 0.85, 0.88). A
-regression on the large machine is not excluded. The test is `--scenarios ingest,cli` alone, in both versions.
+the small send buffer: 1.28, 1.12, 1.13 GB/s against 1.23, 1.13, 1.05; one upload: 0.96, 0.95 against 0.85, 0.88).
+
+So both versions ran the script of `335a0c7` with `--scenarios ingest,cli --scale 0.4` and their own `--bin-directory`:
+8 streams of 0.8 GB, and one file of 1.2 GB. Five alternating pairs, `b34f50a` first, on an otherwise idle 32-core AMD
+EPYC VM with ext4 and BBR:
+
+| Measure | `b34f50a` | `335a0c7` | Change of the median |
+|---|---|---|---|
+| Ingest, GB/s | 2.16, 2.07, 1.96, 1.70, 1.79 | 2.03, 2.10, 1.95, 1.51, 1.85 | -1% |
+| Ingest, CPU-s/GB per replica | 0.99, 0.97, 0.93, 1.04, 1.03 | 0.77, 0.76, 0.73, 0.78, 0.73 | -24% |
+| One `fta put`, GB/s | 1.07, 0.99, 0.82, 0.92, 0.85 | 0.87, 1.02, 0.84, 0.94, 0.85 | -5% |
+| GET from disk, GB/s | 3.82, 3.76, 3.98, 3.61, 3.84 | 3.63, 3.78, 3.87, 3.74, 3.80 | -1% |
+| GET from disk, CPU-s/GB | 1.13, 1.22, 0.88, 0.93, 1.00 | 0.90, 0.73, 0.66, 1.00, 0.74 | -26% |
+| GET from the page cache, GB/s | 12.5, 12.0, 12.9, 12.4, 12.8 | 13.8, 15.4, 13.0, 15.0, 14.2 | +14% |
+| GET from the page cache, CPU-s/GB | 0.59, 0.57, 0.58, 0.57, 0.56 | 0.49, 0.44, 0.48, 0.47, 0.48 | -16% |
+| One `fta get` into tmpfs, GB/s | 1.48, 1.51, 1.35, 1.34, 1.50 | 1.26, 1.33, 1.25, 1.33, 1.21 | **-15%** |
+| A local write to tmpfs (no FTA code), GB/s | 2.23, 2.32, 2.05, 2.02, 2.12 | 1.98, 2.16, 2.05, 2.09, 1.94 | -3% |
+
+Writes show no regression: both new medians are within the old range. The ingest's 12.8 GB fit in the cache below the
+VM, so the versions were not compared on a throttled disk.
+
+**Open.** One `fta get` is slower in all five pairs, and the ranges do not overlap. The cause was not isolated. The
+suspect is the send buffer of 512 KiB, which limits how far the server can send ahead while the client is in `pwrite`.
+The test is `--scenarios cli` with and without that limit.
 
 ## Writes
 
