@@ -92,3 +92,13 @@ from another.
 
 In all three runs every catalog ended with one primary and two standbys that had caught up. The clusters of seeds 260 to
 262 were started, and removed before any client or fault.
+
+## After the repack reserve
+
+Commit 335a0c7, with the layout and the schedules of the second series. Each round ran once, and every step of its outside
+schedule succeeded.
+
+| Seeds | Faults | Of these: power losses, partitions | Operations | Result |
+|---|---|---|---|---|
+| 330-332 | 88 | 6, 4 | 40,163 | No violation |
+| 333-335 | 94 | 6, 4 | 41,498 | No violation |

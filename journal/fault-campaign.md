@@ -118,3 +118,33 @@ All runs had their clusters on tmpfs, on a 32-core machine whose load average wa
 Both defects appeared first [on separate machines](fault-campaign-machines.md#second-series). In no run did a catalog
 member fail to recover. The two runs under load missed the wait gates by up to a factor of three, with the checker's
 faults added and on the overloaded machine; the replayer found no violation and no unfinished work.
+
+## After the repack reserve
+
+Commit 335a0c7, test build, new seeds, each run once. The clusters were on tmpfs, five at a time beside the run under
+load, on a 32-core machine whose sampled load average was 22 to 141. No run was stopped or left unfinished.
+
+| Seeds | Run | Faults | Operations | Result |
+|---|---|---|---|---|
+| 301-320 | Default | 1,236 | 248,026 | No violation |
+| 321 | Under load 5.25 with `--faults` | 49 | 41,335 | No violation |
+| 322-326 | Faults of the catalog, machines and cluster | 180 | 28,432 | No violation |
+
+In seed 321 the replayer found no violation and no unfinished work. With the checker's faults added it missed four gates:
+30 refused puts (limit 0), and p99 waits of 59 s for archiving (50), 83 s for interactive recalls (65) and 325 s for
+campaigns (170). The refusals were not traced to individual faults. No run aims to fill a pool, so these results do not
+test the reserve itself.
+
+### Two changed tests
+
+Both were read by someone other than their author.
+
+- **`check_recovery` keeps polling when a member lacks the probe table: as strict.** A missing table is an earlier replay
+  position, like the missing rows that it already waited for. Every member must still have every acknowledged row within
+  the same 120 s, and a primary without the table still fails at once in `check_rows`.
+- **The soak's index criterion (14e1def): as strict for steady growth, but not in every case.** For a growing index the
+  baseline is still the third quarter, and the new criterion fails the old code on four indexes ([soak.md](soak.md)).
+  It is stricter for one index: synthetic peaks of 1,000, 1,070, 1,140 and 1,210 kB fail only the new criterion. It is
+  weaker after an early peak: 2,000, 500, 1,000 and 2,000 kB fail only the old one. A table with three or more indexes
+  also gets a larger total allowance than 64 KiB. The four indexes in that entry's passing run meet the limit against the
+  third quarter too, so their result does not depend on the wider baseline.
