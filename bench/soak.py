@@ -2,10 +2,9 @@
 """Check that resource use levels off under continuous write, recall, delete and repack on a nearly full library.
 
 Fills the tapes of a new cluster, then replaces and recalls random files. Each metric's peak in the last quarter of the
-run may exceed its peak in the third quarter only by GROWTH_LIMITS; linear growth from zero exceeds it by 33%. An index
-shrinks when it is rebuilt, so it is compared with its peak in all earlier quarters. The record lifetimes are shortened
-to a minute, but the catalog keeps the outcomes of its own retries for 600 s, so a run needs at least 1200 s. Ends with
-a deep audit. Needs 5 GB of free disk space.
+run may exceed its peak in the third quarter only by GROWTH_LIMITS; linear growth from zero exceeds it by 33%. The
+record lifetimes are shortened to a minute, but the catalog keeps the outcomes of its own retries for 600 s, so a run
+needs at least 1200 s. Ends with a deep audit. Needs 5 GB of free disk space.
 """
 
 import argparse
@@ -47,7 +46,7 @@ OPERATION_TIMEOUT_S = 120
 SAMPLE_INTERVAL_S = 5
 # (factor, addend) by the prefix of a metric's name. Sizes in the catalog have little noise, so their limit is tighter.
 GROWTH_LIMITS = {"memory_bytes": (1.1, 2 << 20), "descriptors": (1.1, 16), "dead_bytes": (1.1, 25e6),
-                 "unarchived_bytes": (1.1, 25e6), "table_bytes": (1.03, 64 << 10), "index_bytes": (1.03, 32 << 10)}
+                 "unarchived_bytes": (1.1, 25e6), "table_bytes": (1.03, 64 << 10), "index_bytes": (1.03, 64 << 10)}
 
 Sample = dict[str, float]
 
@@ -138,8 +137,8 @@ def sample_tables(cluster: Cluster) -> Sample:
     with contextlib.closing(psycopg2.connect(**cluster.get_catalog_parameters())) as connection:
         cursor = connection.cursor()
         cursor.execute("SELECT 'table_bytes:' || relname, pg_table_size(relid) FROM pg_stat_user_tables UNION ALL "
-                       "SELECT 'index_bytes:' || indexrelname, pg_relation_size(indexrelid) FROM pg_stat_user_indexes")
-        return {name: size for name, size in cursor if size is not None}  # A rebuild can drop an index meanwhile.
+                       "SELECT 'index_bytes:' || relname, pg_indexes_size(relid) FROM pg_stat_user_tables")
+        return {name: size for name, size in cursor}
 
 
 def take_sample(cluster: Cluster, description: Any, clients: list[Client]) -> Sample:
@@ -181,9 +180,8 @@ def check_samples(samples: list[Sample]) -> list[str]:
         peaks = [max(sample.get(name, 0) for sample in quarter) for quarter in quarters]
         print(f"{name:42}", *(f"{peak:14,.2f}" for peak in peaks))
         limit = GROWTH_LIMITS.get(name.split(":")[0])
-        earlier_peak = max(peaks[:3]) if name.startswith("index_bytes:") else peaks[2]
-        if limit and peaks[3] > limit[0] * earlier_peak + limit[1]:
-            failures.append(f"{name} grew from {earlier_peak:,.0f} to {peaks[3]:,.0f}")
+        if limit and peaks[3] > limit[0] * peaks[2] + limit[1]:
+            failures.append(f"{name} grew from {peaks[2]:,.0f} to {peaks[3]:,.0f}")
         if name == "oldest_delete_age_s" and max(peaks) > RECLAIM_DEADLINE_S:
             failures.append(f"a delete was unreclaimed after {max(peaks):.0f} s")
         if name == "recalled" and peaks[3] - peaks[2] < (peaks[1] - peaks[0]) / 2:

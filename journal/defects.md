@@ -70,6 +70,7 @@ See [fault-campaign-machines.md](fault-campaign-machines.md).
 | A paused tape server's jobs wait 15.5 s, against 5 to 6 s after SIGKILL | The next write mount chose the same tape, and waited 11 s for a cartridge that the paused process held | Expiry makes the server's tapes unmountable for 4 s | `test_tape_of_an_expired_server_is_avoided_at_first`; `bench/failover.py` |
 | A bulk delete of two paths misses a file that a MOVE takes from one to the other, and reports both as not found (seed 230; 261 of 1,000 synchronized attempts) | It locked only the names that it found | It locks an absent name with a placeholder entry, at 90 us each. A final check of the absent names would not be linearizable, and the exclusive namespace lock would stop all uploads | `test_bulk_delete_finds_a_file_that_moves_between_its_paths`, `test_upload_waits_for_a_bulk_delete_that_found_its_path_absent` |
 | A delete that is purged while the primary's clock is an hour ahead is reclaimed an hour late, with no alarm (seed 241) | The tape's oldest delete lay in the future, so its age was zero | The leader lowers a tape's future times to the present, and a job of the future counts as old | `test_backward_clock_jump_does_not_postpone_the_reclaim_deadline`; every third seed of the checker |
+| A PUT during a failover right after `cluster up` gets 507 `too-few-nodes` (once, in the test suite under load) | The refresh of the stale node list timed out after 2 s, and the stale refusal was returned once the catalog was back | The refresh waits for `catalog_wait_s`, like every other call | `test_catalog_failover_expires_no_lease` in `tests/system`, by chance only |
 
 With that fix the worst of five pauses fell from 15.7 s to 4.3 s, and of five kills from 6.1 s to 4.2 s. The fix at first
 left out a mount that had not begun, although a server that is paused in the middle of the load holds the cartridge too.

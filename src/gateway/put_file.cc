@@ -11,7 +11,6 @@
 namespace fta::gateway {
 namespace {
 
-constexpr double kRefreshTimeoutS = 2;
 constexpr int64_t kTransferBytes = 256 << 10;
 
 // One attempt to store a file. `commit_` collects the commit's arguments as they become known.
@@ -32,9 +31,9 @@ class FileStorer {
     if (request_.size == 0) return commit_empty_file();
     FTA_TRY(check_size(request_.size.value_or(0)));
     auto upload = gateway_.buffer.open_upload(request_.size);
-    // The list of nodes lags, so a refusal for lack of nodes needs a current one.
-    if (!upload && upload.error().code == ErrorCode::too_few_nodes &&
-        gateway_.context.membership.refresh_nodes(kRefreshTimeoutS)) {
+    // The list of nodes lags, so a refusal for lack of nodes needs a current one, also across a failover.
+    if (!upload && upload.error().code == ErrorCode::too_few_nodes) {
+      FTA_TRY(gateway_.context.membership.refresh_nodes(gateway_.get_settings().catalog_wait_s));
       upload = gateway_.buffer.open_upload(request_.size);
     }
     if (!upload) {
