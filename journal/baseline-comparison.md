@@ -27,3 +27,27 @@ There is no gain on this job. The median interactive p99 is 30.0 s for the basel
 baseline's range, like the other p99 figures, the makespan and the CPU time. The interactive p50 is 0.2 s worse and there
 are 6 more mounts, both slightly outside that range. The simulated drives set these waits: waiting for the catalog took 18
 to 21 of about 50,000 drive-seconds in each run. Commits after 6512c55 are not covered.
+
+## 335a0c7, at 180 s
+
+`bench/lab_day.py --load 5.25 --duration-s 180`, with no warm-up. Each of three 8-core AMD EPYC VMs ran two seeds, and
+alternated the versions; the rows are in the order run. Every run met the gates, with no violation, no refused put and no
+unfinished operation, and left 1.2 to 1.5 GB of dead bytes.
+
+| VM | Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Mounts | Makespan |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 81 | baseline | 21.9 | 36.2 | 84.1 | 22.0 | 0.10 | 1,449 | 241.8 |
+| 1 | 81 | 335a0c7 | 20.4 | 35.9 | 87.1 | 22.1 | 0.04 | 1,451 | 244.6 |
+| 1 | 84 | baseline | 22.1 | 35.9 | 85.9 | 22.2 | 0.07 | 1,382 | 227.5 |
+| 1 | 84 | 335a0c7 | 20.8 | 37.7 | 87.8 | 23.0 | 0.08 | 1,409 | 224.0 |
+| 2 | 82 | 335a0c7 | 22.0 | 37.1 | 86.6 | 22.6 | 0.15 | 1,388 | 237.8 |
+| 2 | 82 | baseline | 22.8 | 36.1 | 83.3 | 22.1 | 0.18 | 1,352 | 230.8 |
+| 2 | 85 | 335a0c7 | 22.5 | 37.1 | 97.2 | 22.8 | 0.18 | 1,441 | 241.5 |
+| 2 | 85 | baseline | 24.4 | 38.8 | 96.6 | 22.7 | 0.14 | 1,420 | 236.4 |
+| 3 | 83 | baseline | 22.9 | 37.6 | 91.6 | 22.1 | 0.11 | 1,436 | 234.5 |
+| 3 | 83 | 335a0c7 | 21.5 | 35.7 | 98.9 | 23.2 | 0.14 | 1,484 | 232.1 |
+| 3 | 86 | baseline | 22.7 | 37.3 | 88.4 | 22.8 | 0.12 | 1,332 | 223.6 |
+| 3 | 86 | 335a0c7 | 21.1 | 36.6 | 91.1 | 22.8 | 0.15 | 1,341 | 225.7 |
+
+There is again no overall gain. In all six pairs the interactive p50 is lower, by 0.8 to 1.9 s, and the campaign p99 is
+higher, by 0.6 to 7.3 s, with 2 to 48 more mounts. The interactive p99 has no consistent direction.
