@@ -148,3 +148,6 @@ Both were read by someone other than their author.
   weaker after an early peak: 2,000, 500, 1,000 and 2,000 kB fail only the old one. A table with three or more indexes
   also gets a larger total allowance than 64 KiB. The four indexes in that entry's passing run meet the limit against the
   third quarter too, so their result does not depend on the wider baseline.
+
+447637c then changed how long a PUT waits for the node list. Seeds 341 to 344 ran on it, started by that change's author:
+233 faults, 40,563 operations and no violation. The runs under load and on separate machines were not repeated.

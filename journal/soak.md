@@ -71,3 +71,14 @@ splits. An index's size is then a sawtooth, so the soak compares each index's la
 Two side effects came from PostgreSQL's behaviour, not from a failed run. `ON CONFLICT` with a named target does not cover
 the index's copy during a rebuild, so `insert_entry` names none. An upgrade drops a trigger on `files`, and would queue all
 writes behind a rebuild, so it cancels the rebuild first.
+
+## The original criterion again, and 335a0c7
+
+An independent review found the changed criterion weaker in two cases: an early peak masks later growth, and a table with
+three indexes gets a larger allowance. The change was also unnecessary, because the four tables pass the original in the
+samples of that run, so the original is back.
+
+335a0c7 ran with seed 5 beside the fault campaign: 46,192 files written, no retried request, and a clean deep audit. It passed
+the per-index criterion, and its samples pass the original for every table. By quarter, dead bytes peaked at 349, 382, 388
+and 386 MB, and the indexes of `segments` at 1.94, 1.96, 1.97 and 1.97 MB. No delete waited over 218 s. The largest etcd, which now
+compacts every minute, had 33, 36, 38 and 39 MB: within its limit, and rising more slowly, but not shown to be level.
