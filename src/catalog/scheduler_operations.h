@@ -88,7 +88,8 @@ struct MountDecision {
 struct LibraryCost {
   LibraryId library_id;
   int read_cost = 0;
-  FTA_FIELDS(LibraryCost, library_id, read_cost)
+  bool has_spare_drives = false;  // Lets its write mounts wait for their own datasets; see ClaimArchiveJobs.
+  FTA_FIELDS(LibraryCost, library_id, read_cost, has_spare_drives)
 };
 
 // The largest stage request whose jobs are interactive.

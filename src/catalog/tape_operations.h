@@ -126,27 +126,29 @@ struct ArchiveJob {
   std::string path;
   int64_t size = 0;
   uint32_t adler32 = 0;
-  DatasetId dataset_id;
   int attempt_count = 0;
   std::vector<ReplicaLocation> replicas;  // On live, reconciled nodes; can be empty.
-  FTA_FIELDS(ArchiveJob, file_id, copy_number, path, size, adler32, dataset_id, attempt_count, replicas)
+  FTA_FIELDS(ArchiveJob, file_id, copy_number, path, size, adler32, attempt_count, replicas)
 };
 
 struct ArchiveClaim {
   std::vector<ArchiveJob> jobs;
   bool is_tape_full = false;  // The next job does not fit in tape_free_bytes.
-  FTA_FIELDS(ArchiveClaim, jobs, is_tape_full)
+  bool is_waiting = false;    // The queue has jobs, which are left to other tapes for now.
+  FTA_FIELDS(ArchiveClaim, jobs, is_tape_full, is_waiting)
 };
 
-// Claims jobs of one dataset, oldest first: `preferred_dataset_id` if it has any and no job in the queue has waited
-// longer than max_bypass_s, otherwise the dataset of the oldest job. Continues with further datasets while the claim
-// is under min_bytes. The first job is claimed even if it exceeds max_bytes. A job that exceeds the whole tape is
-// deferred.
+// Claims jobs of one dataset, oldest first, and continues with further datasets while the claim is under min_bytes.
+// The first job is claimed even if it exceeds max_bytes. A job that exceeds the whole tape is deferred.
+//
+// The dataset is that of the queue's oldest job once this has waited max_bypass_s, or twice that in a library with
+// spare drives. Until then it is the one with the oldest job among the tape's last 8. If those have no job, the tape
+// is given the oldest job's dataset. With spare drives it first lets that job wait max_bypass_s / 2 if one mounted tape
+// has the dataset, and max_bypass_s if more do.
 struct ClaimArchiveJobs {
   FTA_OPERATION(claim_archive_jobs, batched, ArchiveClaim)
   MountId mount_id;
   ClaimId claim_id;  // From the IdGenerator; identifies a retry.
-  DatasetId preferred_dataset_id;
   double max_bypass_s = 0;
   int max_file_count = 0;
   int64_t min_bytes = 0;
@@ -154,8 +156,8 @@ struct ClaimArchiveJobs {
   int64_t tape_free_bytes = 0;  // Less the jobs that are claimed and not yet written.
   int64_t framing_bytes = 0;    // Upper bound per file, excluding path and data framing.
   double framing_ratio = 0;     // Upper bound of framing bytes per payload byte. The path is charged twice.
-  FTA_FIELDS(ClaimArchiveJobs, mount_id, claim_id, preferred_dataset_id, max_bypass_s, max_file_count, min_bytes,
-             max_bytes, tape_free_bytes, framing_bytes, framing_ratio)
+  FTA_FIELDS(ClaimArchiveJobs, mount_id, claim_id, max_bypass_s, max_file_count, min_bytes, max_bytes, tape_free_bytes,
+             framing_bytes, framing_ratio)
 };
 
 // Returns a claimed job whose source could not be read; it is queued again after retry_delay_s, which must not

@@ -30,7 +30,6 @@ using TapeId = Id<struct TapeTag>;
 using DriveId = Id<struct DriveTag>;
 using MountId = Id<struct MountTag>;
 using ClaimId = Id<struct ClaimTag>;
-using DatasetId = Id<struct DatasetTag>;
 
 // Generates ids that no other process generates (R3): the high bits are the incarnation, which the catalog issued in
 // a replicated commit. Thread-safe.

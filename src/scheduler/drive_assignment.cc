@@ -23,13 +23,12 @@ double get_unload_cost_s(const ClusterState& state, const DriveInfo& drive) {
 class DriveAssigner {
  public:
   explicit DriveAssigner(const ClusterState& state) : state_(state) {
+    std::vector<std::pair<double, const DriveInfo*>> idle_drives;
     for (const DriveInfo& drive : state.drives) {
-      if (drive.is_usable && !drive.mount) assignment_.idle_drives[drive.library_id].push_back(&drive);
+      if (drive.is_usable && !drive.mount) idle_drives.emplace_back(-get_unload_cost_s(state, drive), &drive);
     }
-    for (auto& [library_id, drives] : assignment_.idle_drives) {
-      std::ranges::stable_sort(drives, std::greater{},
-                               [&](const DriveInfo* drive) { return get_unload_cost_s(state, *drive); });
-    }
+    std::ranges::sort(idle_drives);
+    for (const auto& [rank, drive] : idle_drives) assignment_.idle_drives[drive->library_id].push_back(drive);
     const BufferState& buffer = state.buffer;
     available_bytes_ = {
         buffer.recall_available_bytes,
@@ -93,12 +92,13 @@ class DriveAssigner {
     const auto [entry, is_new] = write_tapes_.try_emplace({demand.pool_id, demand.is_repack});
     if (is_new) entry->second = list_write_tapes(state_, pool, demand.is_repack);
     std::vector<const TapeState*>& tapes = entry->second;
-    std::erase_if(tapes, [&](const TapeState* tape) { return served_tapes_.contains(tape); });
+    const auto is_served = [&](const TapeState* tape) { return served_tapes_.contains(tape); };
+    tapes.erase(tapes.begin(), std::ranges::find_if_not(tapes, is_served));
     if (tapes.empty()) return;
     const auto has_idle_drive = [&](LibraryId library_id) { return !assignment_.idle_drives[library_id].empty(); };
     if (std::ranges::any_of(pool.library_ids, has_idle_drive)) {
       for (const TapeState* tape : tapes) {
-        if (try_mount(demand, *tape)) return;
+        if (!is_served(tape) && try_mount(demand, *tape)) return;
       }
     }
     // The tape names the library in which a drive is needed.

@@ -40,9 +40,12 @@ std::vector<catalog::LibraryCost> compute_library_costs(const ClusterState& stat
   std::vector<catalog::LibraryCost> costs;
   for (const auto& [library_id, library] : state.libraries) {
     const double load_cost = std::ceil(state.tuning.library_cost_scale * (loads[library_id] - min_load));
-    costs.push_back({library_id, library.usable_drive_count == 0
-                                     ? kUnusableLibraryCost
-                                     : static_cast<int>(std::min<double>(load_cost, kMaxLoadCost))});
+    const bool has_spare_drives =
+        library.idle_drive_count > state.tuning.spare_drive_share * library.usable_drive_count;
+    costs.push_back({library_id,
+                     library.usable_drive_count == 0 ? kUnusableLibraryCost
+                                                     : static_cast<int>(std::min<double>(load_cost, kMaxLoadCost)),
+                     has_spare_drives});
   }
   return costs;
 }
@@ -83,7 +86,7 @@ void stop_obsolete_mounts(const ClusterState& state, const ReclaimPlan& plan, ca
 
 catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
   catalog::ApplyDecisions decisions;
-  if (!planned_at_s_ || std::abs(state.now_s - *planned_at_s_) >= state.model.cycle_s / 20) {
+  if (!planned_at_s_ || std::abs(state.now_s - *planned_at_s_) >= plan_.lifetime_s) {
     planned_at_s_ = state.now_s;
     plan_ = plan_reclaim(state);
     decisions.repack_tape_ids = plan_.repack_tape_ids;

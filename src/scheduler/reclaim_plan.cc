@@ -17,8 +17,9 @@ constexpr double kShortagePriority = 0.8;
 struct ReclaimTask {
   const TapeState* tape = nullptr;
   double deadline_at_s = 0;
-  double own_priority = 0;  // If it had all the drives that it can use.
-  double priority = 0;      // Given the tasks with earlier deadlines, and the later ones that it delays.
+  std::pair<int64_t, TapeId> order;  // Among equal deadlines. A copy, so that sorting does not touch the tapes.
+  double own_priority = 0;           // If it had all the drives that it can use.
+  double priority = 0;               // Given the tasks with earlier deadlines, and the later ones that it delays.
 };
 
 bool needs_erase(const TapeState& tape) {
@@ -85,11 +86,10 @@ double estimate_repack_drives(const ClusterState& state) {
 std::vector<ReclaimTask> list_reclaim_tasks(const ClusterState& state) {
   std::vector<ReclaimTask> tasks;
   for (const auto& [tape_id, tape] : state.tapes) {
-    if (needs_erase(tape) || needs_repack(tape)) tasks.push_back({&tape, get_deadline_at_s(state, tape)});
+    if (needs_erase(tape) || needs_repack(tape))
+      tasks.push_back({&tape, get_deadline_at_s(state, tape), {-tape.live_bytes, tape_id}});
   }
-  std::ranges::sort(tasks, {}, [](const ReclaimTask& task) {
-    return std::tuple(task.deadline_at_s, -task.tape->live_bytes, task.tape->tape_id);
-  });
+  std::ranges::sort(tasks, {}, [](const ReclaimTask& task) { return std::tie(task.deadline_at_s, task.order); });
   const double drive_count = estimate_repack_drives(state);
   const double transfer_count = 1 + 1.0 / state.settings.tape_copies;  // The copies of a file share one read.
   double work_s = 0;
@@ -160,23 +160,32 @@ bool is_low_on_scratch(const PoolSpace& space) {
   return space.scratch_count <= 2 * space.spare_count || is_exhausted(space);
 }
 
-void start_early_repacks(const ClusterState& state, std::vector<ReclaimTask> tasks, const ReclaimPlan& plan,
+// Starts, most dead first, the repacks that a short pool needs, and the cheap ones while drives are idle.
+void start_early_repacks(const ClusterState& state, const std::vector<ReclaimTask>& tasks, const ReclaimPlan& plan,
                          RepackStarter& starter) {
-  std::ranges::stable_sort(tasks, std::greater{}, [](const ReclaimTask& task) { return get_dead_ratio(*task.tape); });
+  struct Candidate {
+    double dead_ratio;
+    const TapeState* tape;
+    double drive_multiple;
+  };
+  std::vector<Candidate> candidates;
   for (const ReclaimTask& task : tasks) {
     const TapeState& tape = *task.tape;
     if (tape.live_file_count == 0 || tape.has_mount() || !state.is_mountable(tape)) continue;
     // The purge of a large delete may still be emptying the tape.
     if (state.get_age_s(tape.oldest_delete_at_s.value_or(state.now_s)) < state.model.cycle_s) continue;
     const LibraryState& library = state.libraries.at(tape.library_id);
+    const double dead_ratio = get_dead_ratio(tape);
     const double min_dead_ratio = plan.exhausted_pool_ids.contains(tape.pool_id) ? 0.01 : kShortageDeadRatio;
-    if (is_low_on_scratch(starter.get_space(tape.pool_id)) && tape.is_full && get_dead_ratio(tape) >= min_dead_ratio) {
-      starter.try_start(tape, 0.25);
-    } else if (state.purge_lag_s < kMaxPurgeLagS && get_dead_ratio(tape) >= kMostlyDeadRatio &&
+    if (is_low_on_scratch(starter.get_space(tape.pool_id)) && tape.is_full && dead_ratio >= min_dead_ratio) {
+      candidates.push_back({dead_ratio, &tape, 0.25});
+    } else if (state.purge_lag_s < kMaxPurgeLagS && dead_ratio >= kMostlyDeadRatio &&
                2 * library.idle_drive_count >= library.usable_drive_count) {
-      starter.try_start(tape, 0.1);
+      candidates.push_back({dead_ratio, &tape, 0.1});
     }
   }
+  std::ranges::stable_sort(candidates, std::greater{}, &Candidate::dead_ratio);
+  for (const Candidate& candidate : candidates) starter.try_start(*candidate.tape, candidate.drive_multiple);
 }
 
 void add_deadline_alarm(const ClusterState& state, const std::vector<ReclaimTask>& tasks, ReclaimPlan& plan) {
@@ -254,8 +263,11 @@ double ReclaimPlan::get_priority(TapeId tape_id) const {
 ReclaimPlan plan_reclaim(const ClusterState& state) {
   ReclaimPlan plan;
   RepackStarter starter(state, plan);
+  const double min_lifetime_s = state.model.cycle_s / 20;
+  plan.lifetime_s = std::clamp(state.settings.reclaim_deadline_s / 2000, min_lifetime_s, state.model.cycle_s / 2);
   for (const auto& [pool_id, pool] : state.pools) {
     const PoolSpace& space = starter.get_space(pool_id);
+    if (is_low_on_scratch(space)) plan.lifetime_s = min_lifetime_s;
     if (space.free_bytes < space.reserved_bytes) plan.overcommitted_pool_ids.insert(pool_id);
     if (!is_exhausted(space)) continue;
     plan.exhausted_pool_ids.insert(pool_id);

@@ -35,6 +35,7 @@ struct ReclaimPlan {
   std::set<PoolId> exhausted_pool_ids;      // Ingest can get no new tape.
   std::set<PoolId> overcommitted_pool_ids;  // Ingest mounts hold reserved space, and must stop.
   std::vector<std::string> alarms;
+  double lifetime_s = 0;  // When to plan again.
 
   // Repack can read from another copy, whose tape has no priority of its own.
   double get_priority(TapeId tape_id) const;

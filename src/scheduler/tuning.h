@@ -22,6 +22,7 @@ struct Tuning {
   double write_start_priority = 0.3;      // Further write mounts start from this priority on, and stop at zero.
   double rate_window_cycles = 0.7;        // The time constant of the ingest rate estimate.
   bool should_observe_write_rate = true;  // False: write mounts are sized by drive_rate_bytes_per_s.
+  double spare_drive_share = 0.1;         // While more is idle, write mounts wait rather than spread a dataset.
   double loaded_tape_factor = 1.4;        // Multiplies the priority of work that needs no load.
   double preemption_factor = 1.5;         // Must exceed loaded_tape_factor, or a preempted mount restarts.
   double urgent_priority = 0.5;           // A demand from this priority on preempts after the short quantum.
@@ -47,11 +48,11 @@ struct Tuning {
   bool is_cta_interactive_first = true;
   FTA_FIELDS(Tuning, interactive_wait_cycles, bulk_wait_cycles, ingest_wait_cycles, interactive_share, bulk_share,
              ingest_share, write_horizon_cycles, write_start_priority, rate_window_cycles, should_observe_write_rate,
-             loaded_tape_factor, preemption_factor, urgent_priority, short_quantum_cycles, long_quantum_cycles,
-             write_interrupt_priority, empty_drive_share, library_cost_scale, should_expedite_reads, should_steal_reads,
-             repack_priority_factor, repack_share, repack_start_priority, repack_horizon_cycles, repack_buffer_share,
-             recall_space_cycles, should_close_dirty_tapes, cta_threshold_cycles, cta_age_cycles,
-             is_cta_interactive_first)
+             spare_drive_share, loaded_tape_factor, preemption_factor, urgent_priority, short_quantum_cycles,
+             long_quantum_cycles, write_interrupt_priority, empty_drive_share, library_cost_scale,
+             should_expedite_reads, should_steal_reads, repack_priority_factor, repack_share, repack_start_priority,
+             repack_horizon_cycles, repack_buffer_share, recall_space_cycles, should_close_dirty_tapes,
+             cta_threshold_cycles, cta_age_cycles, is_cta_interactive_first)
 };
 
 }  // namespace fta::scheduler

@@ -14,9 +14,13 @@ struct ModelTape {
   catalog::TapeInfo info;
   std::map<int64_t, size_t> segments;  // File indexes by position, like recall_jobs.
   std::map<int64_t, size_t> recall_jobs;
+  std::vector<size_t> dataset_indexes;  // The last ones that it was given.
   bool is_loaded = false;
+  bool is_repack_mount = false;
   std::optional<catalog::MountKind> mount_kind;
 };
+
+inline size_t get_pool_index(const ModelTape& tape) { return tape.info.pool_id.value - 1; }
 
 struct ModelFile {
   struct Copy {
@@ -44,11 +48,11 @@ struct ModelFile {
 // What a write mount asks for; see catalog::ClaimArchiveJobs.
 struct Claim {
   bool is_repack = false;
-  std::optional<size_t> dataset_index;  // The preferred one, and then the last one claimed.
   double max_bypass_s = 0;
   int64_t max_bytes = 0;
   int64_t tape_free_bytes = 0;
   bool is_tape_full = false;
+  bool is_waiting = false;
 };
 
 class ModelCatalog {
@@ -62,7 +66,7 @@ class ModelCatalog {
   void delete_directory(const std::string& path);
 
   // The drives' operations.
-  std::vector<size_t> claim_jobs(const ModelTape& tape, Claim& claim);
+  std::vector<size_t> claim_jobs(ModelTape& tape, Claim& claim);
   void release_jobs(const ModelTape& tape, const std::deque<size_t>& file_indexes);
   void record_segments(ModelTape& tape, const std::deque<size_t>& file_indexes);
   // Returns the position and file of the job that a read mount serves next. Precondition: the tape has a job.
@@ -76,11 +80,12 @@ class ModelCatalog {
 
   ModelTape& get_tape(TapeId tape_id) { return tapes_.at(tape_id.value - 1); }
   const ModelFile& get_file(size_t file_index) const { return files_[file_index]; }
-  int64_t sum_dead_bytes() const;
 
   double now_s = 0;
   ModelBuffer buffer;
-  int64_t unfinished_count = 0;  // Unarchived files and waiting requests.
+  std::set<const ModelTape*> write_tapes;  // Those with a write mount.
+  int64_t unfinished_count = 0;            // Unarchived files and waiting requests.
+  int64_t dead_bytes = 0;
   bench::WaitSamples waits;
   bench::Report report;
 
@@ -88,6 +93,7 @@ class ModelCatalog {
   void add_tapes(const bench::Trace& trace);
   void preload_files(const bench::Trace& trace);
   size_t add_file(const std::string& path, int64_t size);
+  void add_dead_bytes(ModelTape& tape, int64_t byte_count);
   void append_segment(ModelTape& tape, size_t file_index);
   void remove_segment(ModelFile& file, size_t pool_index);
   void purge_file(size_t file_index);
@@ -95,6 +101,7 @@ class ModelCatalog {
   void queue_recall(size_t file_index, bool is_rerouting);
   void remove_recall_job(ModelFile& file);
   int get_read_cost(const ModelTape& tape) const;
+  std::optional<size_t> select_dataset(ModelTape& tape, const ArchiveQueue& queue, const Claim& claim);
   void queue_archive_job(size_t file_index, size_t pool_index);
   bool unqueue_archive_job(size_t file_index, size_t pool_index);
   catalog::QueueSummary summarize_archive_job(size_t file_index, size_t pool_index, bool is_held) const;
@@ -107,7 +114,7 @@ class ModelCatalog {
   std::map<std::pair<size_t, bool>, ArchiveQueue> archive_queues_;  // By pool index and is_repack.
   QueueSummaries summaries_;
   std::set<TapeId> changed_tape_ids_;
-  std::map<LibraryId, int> library_costs_;
+  std::map<LibraryId, catalog::LibraryCost> library_costs_;
   std::vector<TapeId> expedited_tape_ids_;
   int64_t tick_ = 0;
 };

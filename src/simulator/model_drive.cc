@@ -18,6 +18,8 @@ void ModelDrive::start_mount(const catalog::MountDecision& decision, MountId mou
   FTA_CHECK(!tape.is_loaded || info.loaded_tape_id == decision.tape_id);
   info.mount = {mount_id, decision.kind, decision.tape_id, decision.is_repack, false, catalog_.now_s};
   tape.mount_kind = decision.kind;
+  tape.is_repack_mount = decision.is_repack;
+  if (decision.kind == MountKind::write) catalog_.write_tapes.insert(&tape);
   claim_ = {.is_repack = decision.is_repack,
             .max_bypass_s = limits_.max_bypass_s,
             .tape_free_bytes = tape.info.capacity_bytes - tape.info.end_position};
@@ -34,6 +36,7 @@ void ModelDrive::end_mount() {
   unflushed_bytes_ = 0;
   tape.info.is_full |= claim_.is_tape_full && !tape.info.is_scratch;
   tape.mount_kind.reset();
+  catalog_.write_tapes.erase(&tape);
   info.mount.reset();
   info.activity = DriveActivity::idle;
 }
@@ -100,13 +103,14 @@ std::optional<double> ModelDrive::begin_write(ModelTape& tape) {
     claim_.max_bytes = tape::derive_claim_size(limits_, written_bytes_, catalog_.now_s - writing_since_s_).max_bytes;
     std::ranges::copy(catalog_.claim_jobs(tape, claim_), std::back_inserter(claimed_files_));
   }
-  const bool is_dry = claimed_files_.empty() || is_stopping;
-  if (!unflushed_files_.empty() && (is_dry || catalog_.now_s - unflushed_since_s_ >= limits_.flush_age_s)) {
+  const bool is_queue_empty = claimed_files_.empty() || is_stopping;
+  if (!unflushed_files_.empty() && (is_queue_empty || catalog_.now_s - unflushed_since_s_ >= limits_.flush_age_s)) {
     return begin_activity(DriveActivity::flush, model_.timings.flush_s);
   }
-  if (is_dry) {
-    if (is_stopping || claim_.is_tape_full || catalog_.now_s - worked_at_s_ > limits_.linger_s) return std::nullopt;
-    return begin_activity(DriveActivity::idle, limits_.poll_interval_s);
+  if (is_queue_empty) {
+    if (is_stopping || claim_.is_tape_full || catalog_.now_s - worked_at_s_ > limits_.get_linger_s(claim_.is_waiting))
+      return std::nullopt;
+    return begin_activity(DriveActivity::idle, limits_.get_claim_interval_s(claim_.is_waiting));
   }
   if (unflushed_files_.empty()) unflushed_since_s_ = catalog_.now_s;
   const size_t file_index = unflushed_files_.emplace_back(claimed_files_.front());

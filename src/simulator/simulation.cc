@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include <cmath>
+#include <queue>
 
 #include "common/clock.h"
 #include "common/settings.h"
@@ -15,6 +16,8 @@ using bench::OperationKind;
 constexpr double kCatalogFailoverS = 10;
 constexpr double kMaxAwaitedDeadlineS = 3600;
 constexpr double kStallCycles = 2000;  // The run is abandoned after this long with no drive at work.
+
+using Action = std::pair<double, MountId>;  // The time at which the action of that mount's drive ends.
 
 class Simulation {
  public:
@@ -34,24 +37,21 @@ class Simulation {
   }
 
   bench::Report run_simulation(bool should_await_reclaim) {
-    for (const bench::Operation& operation : trace_.operations) {
-      schedule_event(operation.time_s, [this, &operation] { apply_operation(operation); });
-    }
     const double last_time_s = trace_.operations.empty() ? 0 : trace_.operations.back().time_s;
     run_until([&] { return catalog_.now_s > last_time_s && catalog_.unfinished_count == 0; });
     bench::Report report = catalog_.report;
     report.unfinished_count = catalog_.unfinished_count;
     report.makespan_s = catalog_.now_s;
     report.drain_s = catalog_.now_s - last_time_s;
-    report.dead_bytes = catalog_.sum_dead_bytes();
+    report.dead_bytes = catalog_.dead_bytes;
     report.drive_seconds.erase("idle");
     double idle_s = report.makespan_s * std::ssize(drives_);
     for (const auto& [activity, duration_s] : report.drive_seconds) idle_s -= duration_s;
     report.drive_seconds["idle"] = idle_s;
     report.reclaim_delay_max_s.reset();
     if (should_await_reclaim) {
-      run_until([&] { return catalog_.sum_dead_bytes() == 0; }, state_.settings.reclaim_deadline_s);
-      report.unfinished_count += catalog_.sum_dead_bytes() > 0;
+      run_until([&] { return catalog_.dead_bytes == 0; }, state_.settings.reclaim_deadline_s);
+      report.unfinished_count += catalog_.dead_bytes > 0;
       report.reclaim_delay_max_s = catalog_.report.reclaim_delay_max_s.value_or(0);
     }
     report.counts["decision_p99_us"] = bench::compute_percentile(decision_times_us_, 99);
@@ -61,17 +61,28 @@ class Simulation {
   }
 
  private:
-  void schedule_event(double time_s, std::function<void()> action) { events_.emplace(time_s, std::move(action)); }
+  // Returns false if no event is due by `time_s`. An operation goes before a drive's action of the same time.
+  bool run_next_event(double time_s) {
+    const double action_at_s = actions_.empty() ? std::numeric_limits<double>::infinity() : actions_.top().first;
+    if (next_operation_ != trace_.operations.end() && next_operation_->time_s <= std::min(time_s, action_at_s)) {
+      catalog_.now_s = next_operation_->time_s;
+      apply_operation(*next_operation_++);
+      return true;
+    }
+    if (action_at_s > time_s) return false;
+    const MountId mount_id = actions_.top().second;
+    actions_.pop();
+    catalog_.now_s = action_at_s;
+    advance_drive(mount_id);
+    return true;
+  }
 
   void run_until(const std::function<bool()>& is_done, double min_stall_s = kMaxAwaitedDeadlineS) {
     const double stall_s = std::max(kStallCycles * state_.model.cycle_s, min_stall_s);
-    while (!is_done() && (!events_.empty() || catalog_.now_s - active_at_s_ < stall_s)) {
+    const auto has_events = [&] { return !actions_.empty() || next_operation_ != trace_.operations.end(); };
+    while (!is_done() && (has_events() || catalog_.now_s - active_at_s_ < stall_s)) {
       const double tick_at_s = catalog_.now_s + tick_s_;
-      while (!events_.empty() && events_.begin()->first <= tick_at_s) {
-        const auto event = events_.extract(events_.begin());
-        active_at_s_ = catalog_.now_s = event.key();
-        event.mapped()();
-      }
+      while (run_next_event(tick_at_s)) active_at_s_ = catalog_.now_s;
       catalog_.now_s = tick_at_s;
       if (catalog_.now_s >= leader_resumes_at_s_) run_tick();
     }
@@ -100,7 +111,7 @@ class Simulation {
       if (is_server_down(drive)) continue;
       const MountId mount_id{++mount_count_ * std::ssize(drives_) + decision.drive_id.value - 1};
       drive.start_mount(decision, mount_id);
-      schedule_event(catalog_.now_s + tick_s_, [this, mount_id] { advance_drive(mount_id); });
+      actions_.emplace(catalog_.now_s + tick_s_, mount_id);
     }
   }
 
@@ -112,7 +123,7 @@ class Simulation {
     const std::optional<double> duration_s = catalog_.now_s < catalog_resumes_at_s_
                                                  ? catalog_resumes_at_s_ - catalog_.now_s + tick_s_
                                                  : drive.advance_mount();
-    if (duration_s) schedule_event(catalog_.now_s + *duration_s, [this, mount_id] { advance_drive(mount_id); });
+    if (duration_s) actions_.emplace(catalog_.now_s + *duration_s, mount_id);
   }
 
   // The server that a trace kills is always the first.
@@ -181,7 +192,8 @@ class Simulation {
   scheduler::Policy policy_;
   const double tick_s_;
   std::deque<ModelDrive> drives_;
-  std::multimap<double, std::function<void()>> events_;
+  std::vector<bench::Operation>::const_iterator next_operation_ = trace_.operations.begin();
+  std::priority_queue<Action, std::vector<Action>, std::greater<>> actions_;
   std::deque<const bench::Operation*> refused_puts_;
   std::vector<double> decision_times_us_;  // Wall-clock time.
   int drives_up_count_ = 0;

@@ -28,7 +28,7 @@ Result<ArchiveFeed::State> ArchiveFeed::wait_for_file(double timeout_s) {
   std::unique_lock lock(mutex_);
   if (files_.empty() && !is_tape_full_ && !error_) claim_finished_.wait_for(lock, Seconds(timeout_s));
   if (error_) return tl::unexpected(*error_);
-  return State{files_.empty() ? nullptr : files_.front(), is_queue_empty_, is_tape_full_};
+  return State{files_.empty() ? nullptr : files_.front(), is_queue_empty_, is_waiting_, is_tape_full_};
 }
 
 void ArchiveFeed::consume_bytes(int64_t byte_count) {
@@ -71,7 +71,6 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
     const catalog::ClaimArchiveJobs request{
         .mount_id = mount_.order.mount_id,
         .claim_id = mount_.context.membership.get_id_generator().generate_id<ClaimId>(),
-        .preferred_dataset_id = dataset_id_,
         .max_bypass_s = mount_.limits.max_bypass_s,
         .max_file_count = kMaxClaimFileCount,
         .min_bytes = size.min_bytes,
@@ -84,6 +83,7 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
     if (!claim.jobs.empty()) FTA_FAULT_POINT("archive.after_claim");
     lock.lock();
     is_queue_empty_ = claim.jobs.empty();
+    is_waiting_ = claim.is_waiting;
     is_tape_full_ = claim.is_tape_full && free_bytes_ == request.tape_free_bytes;
     for (catalog::ArchiveJob& job : claim.jobs) {
       auto file = std::make_shared<ClaimedFile>();
@@ -91,14 +91,14 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
       file->stream_offset = claimed_offset_;
       claimed_offset_ += file->header.get_length();
       free_bytes_ -= file->header.get_length();
-      dataset_id_ = job.dataset_id;
       file->job = std::move(job);
       files_.push_back(file);
       unfetched_files_.push_back(std::move(file));
     }
     claim_finished_.notify_one();
     if (is_queue_empty_) {
-      claim_needed_.wait_for(lock, stop, Seconds(mount_.limits.poll_interval_s), [] { return false; });
+      claim_needed_.wait_for(lock, stop, Seconds(mount_.limits.get_claim_interval_s(is_waiting_)),
+                             [] { return false; });
     } else {
       fetch_possible_.notify_all();
     }

@@ -21,7 +21,8 @@ class ArchiveFeed {
 
   struct State {
     std::shared_ptr<ClaimedFile> next_file;
-    bool is_queue_empty = false;  // At the last claim.
+    bool is_queue_empty = false;  // At the last claim, like is_waiting.
+    bool is_waiting = false;
     bool is_tape_full = false;
   };
 
@@ -53,8 +54,8 @@ class ArchiveFeed {
   int64_t consumed_offset_ = 0;
   int64_t notified_offset_ = 0;  // consumed_offset_ when it last woke the fetch threads.
   int64_t free_bytes_;
-  DatasetId dataset_id_;
   bool is_queue_empty_ = false;
+  bool is_waiting_ = false;
   bool is_tape_full_ = false;
   std::optional<Error> error_;
   std::vector<std::jthread> threads_;

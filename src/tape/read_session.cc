@@ -40,8 +40,8 @@ class ReadSession {
   Status read_files() {
     while (!mount_.stop.stop_requested() && failed_file_ids_.size() < kMaxFailedFileCount) {
       FTA_TRY(collect_deliveries());
-      const bool is_dry = queued_.empty() && reserved_.empty();
-      if (is_dry || get_monotonic_s() - refreshed_at_s_ > kJobRefreshIntervalS) FTA_TRY(refresh_jobs());
+      const bool is_queue_empty = queued_.empty() && reserved_.empty();
+      if (is_queue_empty || get_monotonic_s() - refreshed_at_s_ > kJobRefreshIntervalS) FTA_TRY(refresh_jobs());
       if (publishing_.size() >= kMaxDeliveryCount) {
         wait_for_delivery(publishing_.front());
       } else if (!queued_.empty() || !reserved_.empty()) {

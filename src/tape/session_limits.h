@@ -14,12 +14,18 @@ struct SessionLimits {
   int64_t lead_bytes;     // How far ahead of the head jobs are claimed and buffer space is reserved.
   int64_t rate_bytes_per_s;
   int fetch_thread_count;  // Hides the round trip per small file, and adds up streams that are slower than the drive.
-  double max_bypass_s;     // How long staying with a dataset may delay an older job.
+  double max_bypass_s;     // How long staying with a dataset may delay an older job. Zero for the baselines.
   double poll_interval_s;
   double linger_s;
   double flush_age_s;
   double space_timeout_s;
   double load_timeout_s;  // Covers the rewind and unload by the drive that holds the cartridge.
+
+  // For a write mount whose claim was empty; is_waiting is that of catalog::ArchiveClaim.
+  double get_claim_interval_s(bool is_waiting) const {
+    return std::max(poll_interval_s, is_waiting * max_bypass_s / 8);
+  }
+  double get_linger_s(bool is_waiting) const { return linger_s + is_waiting * max_bypass_s; }
 };
 
 struct ClaimSize {
@@ -36,7 +42,7 @@ inline ClaimSize derive_claim_size(const SessionLimits& limits, int64_t written_
   return {min_bytes, 3 * min_bytes};
 }
 
-inline SessionLimits derive_session_limits(const TapeSettings& settings, int drive_count) {
+inline SessionLimits derive_session_limits(const Settings& settings, int drive_count) {
   constexpr int64_t kProcessBufferBytes = 192 << 20;
   constexpr int64_t kMaxDriveBufferBytes = 64 << 20;
   constexpr double kFlushAgeFactor = 30;  // Keeps flushes near 3% of a streaming drive's time.
@@ -49,7 +55,7 @@ inline SessionLimits derive_session_limits(const TapeSettings& settings, int dri
           .lead_bytes = std::max(rate / 2 + 1, settings.drive_read_ahead_bytes),
           .rate_bytes_per_s = rate,
           .fetch_thread_count = settings.drive_read_ahead_bytes > 0 ? 8 : 4,
-          .max_bypass_s = std::max(1.0, exchange_s),
+          .max_bypass_s = settings.scheduling_policy == SchedulingPolicy::adaptive ? std::max(1.0, exchange_s) : 0,
           .poll_interval_s = std::clamp(settings.flush_s / 2, 0.02, 0.25),
           .linger_s = std::max(0.2, 2 * settings.flush_s),
           .flush_age_s = std::max(0.1, kFlushAgeFactor * settings.flush_s),

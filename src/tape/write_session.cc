@@ -76,7 +76,7 @@ class WriteSession {
         last_work_s = get_monotonic_s();
       } else if (state.is_tape_full) {
         mount_.outcome.is_tape_full = true;
-      } else if (state.is_queue_empty && get_monotonic_s() - last_work_s > limits.linger_s) {
+      } else if (state.is_queue_empty && get_monotonic_s() - last_work_s > limits.get_linger_s(state.is_waiting)) {
         break;
       } else {
         drive_.set_activity(state.is_queue_empty ? DriveActivity::idle : DriveActivity::wait_for_catalog);

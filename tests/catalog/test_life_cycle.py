@@ -192,6 +192,35 @@ def test_claim_keeps_a_dataset_together_and_is_repeatable(catalog):
     assert (len(claim["jobs"]), claim["is_tape_full"]) == (1, True)
 
 
+def test_claim_leaves_a_dataset_to_its_tape_only_while_drives_are_spare(catalog):
+    def claim_paths(mount, **overrides):
+        claim = catalog.claim(mount, **({"min_bytes": 0, "max_bypass_s": 1000} | overrides))
+        return [job["path"] for job in claim["jobs"]], claim["is_waiting"]
+
+    def set_spare_drives(has_spare_drives):
+        catalog.require("apply_decisions", term=catalog.term, mounts=[], library_costs=[
+            {"library_id": catalog.servers[0]["library_id"], "read_cost": 0, "has_spare_drives": has_spare_drives}])
+
+    server = catalog.servers[0]
+    server |= catalog.require("register_drives", incarnation=server["incarnation"], library="L0", failure_domain="L0",
+                              pool="pool-0", tape_count=3, tape_capacity_bytes=10**6, drive_names=["drive-0", "other"])
+    catalog.require("apply_decisions", term=catalog.term, library_costs=[], mounts=[
+        {"drive_id": drive_id, "tape_id": tape_id, "kind": "write", "is_repack": False}
+        for tape_id, drive_id in enumerate(server["drive_ids"], 1)])
+    first, second = catalog.require("sync_drives", incarnation=server["incarnation"], statuses=[])
+    set_spare_drives(True)
+    catalog.put("/a/1")
+    catalog.put("/b/1")
+    assert [claim_paths(first), claim_paths(second)] == [(["/a/1"], False), (["/b/1"], False)]
+    catalog.put("/a/2")
+    catalog.put("/b/2")
+    assert [claim_paths(second), claim_paths(second)] == [(["/b/2"], False), ([], True)]
+    catalog.put("/b/3")
+    assert claim_paths(second, max_bypass_s=0) == (["/a/2"], False)
+    set_spare_drives(False)
+    assert claim_paths(first) == (["/b/3"], False)
+
+
 def test_catalog_behind_a_node_halts_the_cluster(catalog):
     request = {"cluster_id": "c1", "node_name": "buffer-0", "position": {"heartbeat_count": 1, "transaction_id": 0}}
     assert catalog.call("check_catalog", **request) == {}

@@ -1,7 +1,7 @@
 -- The operations of tape_operations.h that a write mount uses.
 
 -- The path for a segment's header, or null if the file is deleted. Moving a directory can take the paths below it beyond
--- the limits of common/path.h, for which the largest file leaves no room on a tape.
+-- the limits of common/path.h, for which the largest file leaves no space on a tape.
 CREATE FUNCTION select_header_path(id bigint) RETURNS TABLE (header_path text) LANGUAGE sql STABLE
 BEGIN ATOMIC
   SELECT CASE WHEN octet_length(path) > 4096 OR split_part(path, '/', 66) <> ''
@@ -9,13 +9,46 @@ BEGIN ATOMIC
   FROM select_path(id);
 END;
 
+-- Locks and returns the oldest claimable job of the datasets, or a row of nulls.
+CREATE FUNCTION lock_oldest_dataset_job(dataset_ids bigint[], pool int, is_repack_queue boolean) RETURNS archive_jobs
+LANGUAGE plpgsql SET enable_sort = off AS $$
+DECLARE
+  dataset bigint;
+  job archive_jobs;
+  oldest archive_jobs;
+BEGIN
+  FOREACH dataset IN ARRAY dataset_ids LOOP
+    SELECT * INTO job FROM archive_jobs
+    WHERE dataset_id = dataset AND pool_id + 0 = pool AND is_repack = is_repack_queue AND mount_id IS NULL AND retry_at_s IS NULL
+    ORDER BY created_at_s + 0 LIMIT 1 FOR UPDATE SKIP LOCKED;
+    IF FOUND AND (oldest.file_id IS NULL OR job.created_at_s < oldest.created_at_s) THEN oldest := job; END IF;
+  END LOOP;
+  RETURN oldest;
+END $$;
+
+-- Each dataset once for each of the queue's write mounts that has it on its tape.
+CREATE FUNCTION list_mounted_datasets(pool int, is_repack_queue boolean) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT unnest((SELECT dataset_ids FROM tape_datasets WHERE tape_id = mounts.tape_id)) FROM mounts
+               WHERE kind = 'write' AND is_repack = is_repack_queue AND (SELECT pool_id FROM tapes WHERE tape_id = mounts.tape_id) = pool);
+END $$;
+
 CREATE FUNCTION claim_archive_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET enable_sort = off AS $$
 DECLARE
   mount mounts := lock_mount(request);
   claim bigint := request->>'claim_id';
   pool int := (SELECT pool_id FROM tapes WHERE tape_id = mount.tape_id);
   blank_bytes bigint := (SELECT capacity_bytes - 100 FROM tapes WHERE tape_id = mount.tape_id);  -- Less the label.
-  dataset bigint := request->>'preferred_dataset_id';
+  max_bypass_s float8 := request->>'max_bypass_s';
+  may_wait boolean := (SELECT has_spare_drives FROM libraries WHERE library_id = (SELECT library_id FROM tapes WHERE tape_id = mount.tape_id));
+  stored_dataset_ids bigint[] := coalesce((SELECT dataset_ids FROM tape_datasets WHERE tape_id = mount.tape_id), '{}');
+  own_dataset_ids bigint[] := stored_dataset_ids;
+  mounted_dataset_ids bigint[];
+  may_have_own_jobs boolean := true;
+  is_waiting boolean := false;
+  dataset bigint;
+  age_s float8;
+  oldest_own archive_jobs;
   max_file_count int := request->>'max_file_count';
   max_bytes bigint := request->>'max_bytes';
   free_bytes float8 := request->>'tape_free_bytes';
@@ -44,9 +77,20 @@ BEGIN
     WHERE pool_id = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
     ORDER BY created_at_s LIMIT 1 FOR UPDATE SKIP LOCKED;
     EXIT WHEN NOT FOUND;
-    IF dataset IS NULL OR get_time() - oldest.created_at_s > (request->'max_bypass_s')::float8 THEN
-      dataset := oldest.dataset_id;
+    dataset := oldest.dataset_id;
+    age_s := abs(get_time() - oldest.created_at_s);
+    IF dataset <> ALL (own_dataset_ids) AND age_s < max_bypass_s * (1 + may_wait::int) THEN
+      IF may_have_own_jobs THEN oldest_own := lock_oldest_dataset_job(own_dataset_ids, pool, mount.is_repack); END IF;
+      may_have_own_jobs := oldest_own.file_id IS NOT NULL;
+      IF may_have_own_jobs THEN
+        dataset := oldest_own.dataset_id;
+      ELSIF may_wait AND age_s < max_bypass_s THEN
+        IF mounted_dataset_ids IS NULL THEN mounted_dataset_ids := list_mounted_datasets(pool, mount.is_repack); END IF;
+        is_waiting := age_s < cardinality(array_positions(mounted_dataset_ids, dataset)) * max_bypass_s / 2;
+        EXIT WHEN is_waiting;
+      END IF;
     END IF;
+    IF dataset <> ALL (own_dataset_ids) THEN own_dataset_ids := own_dataset_ids[cardinality(own_dataset_ids) - 6:] || dataset; END IF;
     claimed_ids := '{}';
     OPEN dataset_jobs;
     LOOP
@@ -77,11 +121,13 @@ BEGIN
     -- A file has at most one copy in a pool.
     UPDATE archive_jobs SET mount_id = mount.mount_id, claim_id = claim WHERE file_id = ANY (claimed_ids) AND pool_id + 0 = pool;
     is_complete := is_complete OR claimed_bytes >= greatest((request->'min_bytes')::bigint, 1);
-    dataset := NULL;
   END LOOP;
-  RETURN jsonb_build_object('is_tape_full', is_tape_full, 'jobs', ARRAY(
+  IF own_dataset_ids <> stored_dataset_ids THEN
+    INSERT INTO tape_datasets VALUES (mount.tape_id, own_dataset_ids) ON CONFLICT (tape_id) DO UPDATE SET dataset_ids = own_dataset_ids;
+  END IF;
+  RETURN jsonb_build_object('is_tape_full', is_tape_full, 'is_waiting', is_waiting, 'jobs', ARRAY(
     SELECT (SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'path', header_path, 'size', size,
-                                      'adler32', adler32, 'dataset_id', dataset_id, 'attempt_count', attempt_count,
+                                      'adler32', adler32, 'attempt_count', attempt_count,
                                       'replicas', replica_locations)
             FROM file_states, select_header_path(file_id) WHERE file_id = claimed.file_id)
     FROM (SELECT * FROM archive_jobs WHERE mount_id = mount.mount_id AND claim_id = claim OFFSET 0) claimed

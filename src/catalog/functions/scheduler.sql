@@ -125,8 +125,9 @@ BEGIN
   SET expedited_tape_ids = expedited_ids, small_request_file_count = coalesce((request->>'small_request_file_count')::bigint, 0)
   WHERE expedited_tape_ids <> expedited_ids;
   FOR cost IN SELECT jsonb_array_elements(request->'library_costs') LOOP
-    UPDATE libraries SET read_cost = (cost->'read_cost')::int
-    WHERE library_id = (cost->'library_id')::int AND read_cost <> (cost->'read_cost')::int;
+    UPDATE libraries SET read_cost = (cost->'read_cost')::int, has_spare_drives = cost @> '{"has_spare_drives": true}'
+    WHERE library_id = (cost->'library_id')::int
+          AND (read_cost <> (cost->'read_cost')::int OR has_spare_drives <> (cost @> '{"has_spare_drives": true}'));
   END LOOP;
   UPDATE mounts SET should_stop = true
   WHERE mount_id = ANY (ARRAY(SELECT mount_id FROM mounts WHERE mount_id = ANY (stopped_ids) FOR UPDATE SKIP LOCKED));

@@ -75,7 +75,8 @@ CREATE TABLE libraries (
   library_id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
   name text NOT NULL UNIQUE,
   failure_domain text NOT NULL,
-  read_cost int NOT NULL DEFAULT 0
+  read_cost int NOT NULL DEFAULT 0,
+  has_spare_drives boolean NOT NULL DEFAULT false
 );
 
 -- The name tree. entry_id is the file id, or a directory id from the sequence, which stays below all file ids.
@@ -231,6 +232,9 @@ CREATE TABLE mounts (
   created_at_s float8 NOT NULL
 );
 CREATE INDEX ON mounts (node_id);
+
+-- The last datasets of which each tape was given a file, oldest first. Only a hint for placement.
+CREATE TABLE tape_datasets (tape_id int PRIMARY KEY, dataset_ids bigint[] NOT NULL);
 
 CREATE TABLE archive_jobs (
   file_id bigint NOT NULL,

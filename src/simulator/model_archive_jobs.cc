@@ -1,0 +1,115 @@
+// ModelCatalog's archive jobs, as in archive.sql.
+#include <algorithm>
+
+#include "simulator/model_catalog.h"
+
+namespace fta::simulator {
+namespace {
+
+using catalog::QueueKind;
+
+constexpr size_t kTapeDatasetCount = 8;
+
+}  // namespace
+
+catalog::QueueSummary ModelCatalog::summarize_archive_job(size_t file_index, size_t pool_index, bool is_held) const {
+  const ModelFile& file = files_[file_index];
+  const QueueKind claimable_kind = file.is_archived ? QueueKind::repack_archive : QueueKind::archive;
+  return {.kind = is_held ? QueueKind::held_archive : claimable_kind,
+          .key = static_cast<int64_t>(pool_index + 1),
+          .job_count = 1,
+          .byte_count = file.size,
+          .max_file_bytes = file.size};
+}
+
+void ModelCatalog::queue_archive_job(size_t file_index, size_t pool_index) {
+  const ModelFile& file = files_[file_index];
+  archive_queues_[{pool_index, file.is_archived}].add_job(
+      {*file.copies[pool_index].job_created_at_s, file_index, file.dataset_index});
+  summaries_.add_job(summarize_archive_job(file_index, pool_index, false));
+}
+
+bool ModelCatalog::unqueue_archive_job(size_t file_index, size_t pool_index) {
+  const ModelFile& file = files_[file_index];
+  const ArchiveJob job{*file.copies[pool_index].job_created_at_s, file_index, file.dataset_index};
+  const bool was_queued = archive_queues_[{pool_index, file.is_archived}].remove_job(job);
+  if (was_queued) summaries_.remove_job(summarize_archive_job(file_index, pool_index, false));
+  return was_queued;
+}
+
+std::optional<size_t> ModelCatalog::select_dataset(ModelTape& tape, const ArchiveQueue& queue, const Claim& claim) {
+  const ArchiveJob& oldest = *queue.find_oldest_job();
+  if (std::ranges::count(tape.dataset_indexes, oldest.dataset_index) > 0) return oldest.dataset_index;
+  const bool may_wait = library_costs_[tape.info.library_id].has_spare_drives;
+  if (const double age_s = now_s - oldest.created_at_s; age_s < claim.max_bypass_s * (1 + may_wait)) {
+    const ArchiveJob* oldest_own = nullptr;
+    for (const size_t dataset_index : tape.dataset_indexes) {
+      const ArchiveJob* job = queue.find_oldest_job(dataset_index);
+      if (job != nullptr && (oldest_own == nullptr || *job < *oldest_own)) oldest_own = job;
+    }
+    if (oldest_own != nullptr) return oldest_own->dataset_index;
+    const double tape_count = std::ranges::count_if(write_tapes, [&](const ModelTape* other) {
+      return other->info.pool_id == tape.info.pool_id && other->is_repack_mount == claim.is_repack &&
+             std::ranges::count(other->dataset_indexes, oldest.dataset_index) > 0;
+    });
+    if (may_wait && age_s < std::min(2.0, tape_count) * claim.max_bypass_s / 2) return std::nullopt;
+  }
+  if (tape.dataset_indexes.size() == kTapeDatasetCount) tape.dataset_indexes.erase(tape.dataset_indexes.begin());
+  return tape.dataset_indexes.emplace_back(oldest.dataset_index);
+}
+
+std::vector<size_t> ModelCatalog::claim_jobs(ModelTape& tape, Claim& claim) {
+  const size_t pool_index = get_pool_index(tape);
+  const ArchiveQueue& queue = archive_queues_[{pool_index, claim.is_repack}];
+  const bool has_jobs = queue.find_oldest_job() != nullptr;
+  const std::optional<size_t> dataset_index = has_jobs ? select_dataset(tape, queue, claim) : std::nullopt;
+  claim.is_waiting = has_jobs && !dataset_index;
+  if (!dataset_index) return {};
+  std::vector<size_t> file_indexes;
+  int64_t claimed_bytes = 0;
+  while (const ArchiveJob* job = queue.find_oldest_job(dataset_index)) {
+    const size_t file_index = job->file_index;
+    const ModelFile& file = files_[file_index];
+    if (claimed_bytes > 0 && claimed_bytes + file.size > claim.max_bytes) break;
+    claim.is_tape_full = file.length > claim.tape_free_bytes;
+    if (claim.is_tape_full) break;
+    claim.tape_free_bytes -= file.length;
+    claimed_bytes += file.size;
+    unqueue_archive_job(file_index, pool_index);
+    summaries_.add_job(summarize_archive_job(file_index, pool_index, true));
+    file_indexes.push_back(file_index);
+  }
+  return file_indexes;
+}
+
+void ModelCatalog::release_jobs(const ModelTape& tape, const std::deque<size_t>& file_indexes) {
+  for (const size_t file_index : file_indexes) {
+    if (files_[file_index].is_deleted) continue;
+    summaries_.remove_job(summarize_archive_job(file_index, get_pool_index(tape), true));
+    queue_archive_job(file_index, get_pool_index(tape));
+  }
+}
+
+void ModelCatalog::record_segments(ModelTape& tape, const std::deque<size_t>& file_indexes) {
+  catalog::TapeInfo& info = change_tape(tape.info.tape_id).info;
+  if (info.end_position == 0 && info.oldest_delete_at_s) {
+    const double delay_s = now_s - *std::exchange(info.oldest_delete_at_s, std::nullopt);
+    report.reclaim_delay_max_s = std::max(report.reclaim_delay_max_s.value_or(0), delay_s);
+    dead_bytes -= std::exchange(info.dead_bytes, 0);
+  }
+  for (const size_t file_index : file_indexes) {
+    append_segment(tape, file_index);
+    ModelFile& file = files_[file_index];
+    if (file.is_deleted) continue;
+    summaries_.remove_job(summarize_archive_job(file_index, get_pool_index(tape), true));
+    if (!file.is_archived && std::ranges::all_of(file.copies, &ModelFile::Copy::tape)) {
+      file.is_archived = true;
+      waits.archive_waits_s.push_back(now_s - file.acknowledged_at_s);
+      report.archived_bytes += file.size;
+      --unfinished_count;
+    }
+    if (file.is_archived) reconcile_file(file_index);
+  }
+}
+
+}  // namespace fta::simulator
