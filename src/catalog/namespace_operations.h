@@ -49,8 +49,9 @@ struct Entry {
   Locality locality = Locality::none;
   std::vector<ReplicaLocation> replicas;  // LookUpEntry only: those on live, reconciled nodes.
   std::vector<TapeCopy> tape_copies;      // LookUpEntry with include_tape_copies only.
+  std::optional<uint32_t> crc32c;         // The same. Absent for an imported file.
   FTA_FIELDS(Entry, name, is_directory, created_at_s, storage_class, is_protected, file_id, size, adler32, locality,
-             replicas, tape_copies)
+             replicas, tape_copies, crc32c)
 };
 
 // Finds a live entry (R9) by path or, if `file_id` is set, by id. Errors: not_found.
@@ -119,8 +120,9 @@ struct CommitUpload {
   FileId file_id;
   int64_t size = 0;
   uint32_t adler32 = 0;
+  uint32_t crc32c = 0;
   std::string collocation_hint;  // Names the dataset. Empty: the parent directory.
-  FTA_FIELDS(CommitUpload, identity, path, may_replace, file_id, size, adler32, collocation_hint)
+  FTA_FIELDS(CommitUpload, identity, path, may_replace, file_id, size, adler32, crc32c, collocation_hint)
 };
 
 // If the upload has not committed, prevents its commit and orders its replicas unlinked. Otherwise does nothing.

@@ -18,9 +18,16 @@ namespace fs = std::filesystem;
 constexpr double kPinLifetimeS = 6 * 3600;
 constexpr double kTimeToleranceS = 0.001;
 
-// Rounds down to microseconds, so that `fta put` does not see a file that is newer than the archive's.
+Result<double> get_modification_time_s(const File& file) {
+  struct stat status {};
+  if (::fstat(file.get_descriptor(), &status) != 0) {
+    return mark_as_local<double>(make_system_error("stat", file.get_path()));
+  }
+  return static_cast<double>(status.st_mtim.tv_sec) + static_cast<double>(status.st_mtim.tv_nsec) * 1e-9;
+}
+
 Status set_modification_time(const File& file, double time_s) {
-  const auto time_us = static_cast<int64_t>(time_s * 1e6) - 1;
+  const auto time_us = static_cast<int64_t>(time_s * 1e6);
   const std::array<timespec, 2> times = {{{0, UTIME_OMIT}, {time_us / 1'000'000, time_us % 1'000'000 * 1000}}};
   // A file system that maps owners can refuse this, and then the next `fta get` downloads the file again.
   if (::futimens(file.get_descriptor(), times.data()) == 0 || errno == EPERM || errno == EOPNOTSUPP) return {};
@@ -36,9 +43,9 @@ Result<bool> has_local_copy(const fs::path& local_path, const RemoteFile& remote
     return make_error(ErrorCode::invalid_argument, "{} exists and is not a regular file", local_path.string());
   }
   const auto file = File::open(local_path, O_RDONLY);
-  return file && file->get_size() == remote.size &&
-         std::abs(FTA_TRY(get_modification_time_s(*file)) - remote.created_at_s) < kTimeToleranceS &&
-         compute_file_adler32(*file, remote.size) == remote.adler32;
+  if (!file || file->get_size() != remote.size) return false;
+  if (std::abs(FTA_TRY(get_modification_time_s(*file)) - remote.created_at_s) >= kTimeToleranceS) return false;
+  return compute_file_checksums(*file, remote.size).map([](Checksums sums) { return sums.adler32; }) == remote.adler32;
 }
 
 // File ids name immutable content, so what an earlier command left under this name is a prefix of the same bytes.
@@ -58,7 +65,7 @@ Status download_file(client::Client& client, const RemoteFile& remote, const fs:
   // At least the last byte comes from the server, which confirms that the file still exists.
   client::Download download{.path = remote.path,
                             .offset = std::min(written_bytes, std::max<int64_t>(remote.size - 1, 0))};
-  download.adler32 = FTA_TRY(compute_file_adler32(file, download.offset));
+  download.adler32 = FTA_TRY(compute_file_checksums(file, download.offset)).adler32;
   download.sink = [&](int64_t offset, std::string_view data) {
     written_bytes = std::max(written_bytes, offset + std::ssize(data));
     set_offset(offset);

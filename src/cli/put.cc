@@ -76,8 +76,8 @@ Result<bool> has_same_content(client::Client& client, const LocalFile& local, co
   const auto entry = FTA_TRY(find_entry(client, local.path));
   if (!entry || entry->is_directory || entry->size != local.size || entry->locality == catalog::Locality::lost)
     return false;
-  if (FTA_TRY(get_modification_time_s(file)) > entry->created_at_s) return false;
-  return entry->adler32 == FTA_TRY(compute_file_adler32(file, local.size));
+  const Checksums checksums = FTA_TRY(compute_file_checksums(file, local.size));
+  return entry->adler32 == checksums.adler32 && entry->crc32c == checksums.crc32c;
 }
 
 // Returns false if `skips_identical` and the archive has the file.
@@ -88,7 +88,7 @@ Result<bool> upload_file(client::Client& client, const LocalFile& local, bool ma
   std::error_code ignored;
   const auto modified_at = fs::last_write_time(local.local_path, ignored);
   client::Upload upload{.path = local.path, .size = local.size, .may_replace = may_replace};
-  if (local.size <= kMaxPredigestedBytes) upload.adler32 = FTA_TRY(compute_file_adler32(file, local.size));
+  if (local.size <= kMaxPredigestedBytes) upload.adler32 = FTA_TRY(compute_file_checksums(file, local.size)).adler32;
   upload.source = [&](int64_t offset, std::span<char> buffer) -> Status {
     const bool is_short = FTA_TRY(mark_as_local(file.read_at(offset, buffer))) < buffer.size();
     const bool is_last = offset + std::ssize(buffer) == local.size;
@@ -104,7 +104,7 @@ Result<bool> upload_file(client::Client& client, const LocalFile& local, bool ma
   if (digest) return true;
   if (digest.error().code != ErrorCode::already_exists) return tl::unexpected(digest.error());
   return make_error(ErrorCode::already_exists, "{} already exists{}; --force replaces it", local.path,
-                    skips_identical ? " with other content, or is older than the local file" : "");
+                    skips_identical ? " with other content" : "");
 }
 
 Status wait_for_archive(const Session& session, const std::vector<LocalFile>& files) {

@@ -1,25 +1,16 @@
 #include "cli/transfer.h"
 
-#include <sys/stat.h>
-
 namespace fta::cli {
 
-Result<double> get_modification_time_s(const File& file) {
-  struct stat status {};
-  if (::fstat(file.get_descriptor(), &status) != 0) {
-    return mark_as_local<double>(make_system_error("stat", file.get_path()));
-  }
-  return static_cast<double>(status.st_mtim.tv_sec) + static_cast<double>(status.st_mtim.tv_nsec) * 1e-9;
-}
-
-Result<uint32_t> compute_file_adler32(const File& file, int64_t size) {
+Result<Checksums> compute_file_checksums(const File& file, int64_t size) {
   std::string block(std::min<int64_t>(size, 512 << 10), '\0');
-  uint32_t adler32 = kInitialAdler32;
+  Checksums checksums;
   for (int64_t offset = 0; offset < size; offset += block.size()) {
     block.resize(std::min<int64_t>(block.size(), size - offset));
-    adler32 = compute_adler32({block.data(), FTA_TRY(mark_as_local(file.read_at(offset, block)))}, adler32);
+    const std::string_view data(block.data(), FTA_TRY(mark_as_local(file.read_at(offset, block))));
+    checksums = {compute_adler32(data, checksums.adler32), compute_crc32c(data, checksums.crc32c)};
   }
-  return adler32;
+  return checksums;
 }
 
 Status TransferBatch::run_transfer(const std::string& path, int64_t size, const Transfer& transfer) {

@@ -21,12 +21,14 @@ struct TransferOptions {
 Status put_files(const Session& session, const TransferOptions& options);
 Status get_files(const Session& session, const TransferOptions& options);
 
-// The Adler-32 of the first `size` bytes.
-Result<uint32_t> compute_file_adler32(const File& file, int64_t size);
+// Small edits often preserve the Adler-32 ("131" and "212"), so it never decides alone that a transfer is skipped.
+struct Checksums {
+  uint32_t adler32 = kInitialAdler32;
+  uint32_t crc32c = 0;
+};
 
-// In seconds since the epoch. Small edits often preserve the Adler-32 ("131" and "212"), so a transfer is skipped only
-// if this time agrees too.
-Result<double> get_modification_time_s(const File& file);
+// Covers the first `size` bytes.
+Result<Checksums> compute_file_checksums(const File& file, int64_t size);
 
 // Runs the transfers of one command and counts them. Thread-safe.
 class TransferBatch {

@@ -85,8 +85,8 @@ class FileStorer {
     return commit_file();
   }
 
-  // Returns the number of bytes copied.
-  Result<int64_t> copy_source(buffer::Upload& upload) const {
+  // Returns the number of bytes copied, and sets commit_.crc32c.
+  Result<int64_t> copy_source(buffer::Upload& upload) {
     const size_t buffer_size = std::min(request_.size.value_or(kTransferBytes), kTransferBytes);
     const auto buffer = std::make_unique_for_overwrite<char[]>(buffer_size);
     for (int64_t size = 0;;) {
@@ -94,6 +94,7 @@ class FileStorer {
       if (length == 0) return size;
       size += length;
       FTA_TRY(check_size(size));
+      commit_.crc32c = compute_crc32c({buffer.get(), length}, commit_.crc32c);
       FTA_TRY(upload.write({buffer.get(), length}));
     }
   }

@@ -133,6 +133,7 @@ def test_edit_with_the_same_adler32_is_not_skipped(shared_cluster, tmp_path):
     assert cluster.run_fta_json("put", "-r", copy, "/collision")["skipped_count"] == 1
 
     (source / "run").write_bytes(b"run=212")
+    os.utime(source / "run", (1, 1))
     assert "--force" in cluster.run_fta("put", "-r", source, "/collision", check=False).stderr
     cluster.run_fta("put", "-r", "--force", source, "/collision")
     assert cluster.read_file("/collision/run") == b"run=212"

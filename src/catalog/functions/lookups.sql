@@ -9,10 +9,11 @@ SELECT *, CASE WHEN is_directory
                      FROM file_states WHERE file_id = entry_id) END description
 FROM entries;
 
-CREATE FUNCTION describe_tape_copies(id bigint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION describe_file_details(id bigint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN jsonb_build_object(
     'storage_class', (SELECT name FROM storage_classes WHERE class_id = (SELECT class_id FROM files WHERE file_id = id)),
+    'crc32c', (SELECT crc32c FROM files WHERE file_id = id),
     'tape_copies', (
       SELECT jsonb_agg(jsonb_build_object('copy_number', copy_number, 'tape', tape_name, 'position', position,
                                           'library', (SELECT name FROM libraries WHERE library_id = tape_copies.library_id),
@@ -25,7 +26,7 @@ BEGIN
   RETURN ARRAY(
     SELECT coalesce(
       (SELECT description || jsonb_build_object('replicas', (SELECT replica_locations FROM file_states WHERE file_id = id))
-              || CASE WHEN include_tape_copies AND NOT is_directory THEN describe_tape_copies(id) ELSE '{}' END
+              || CASE WHEN include_tape_copies AND NOT is_directory THEN describe_file_details(id) ELSE '{}' END
        FROM described_entries WHERE entry_id = id),
       CASE WHEN requested_id IS NULL THEN fail_not_found(path) ELSE fail('not_found', format('file %s has been deleted', requested_id)) END)
     FROM (SELECT path, include_tape_copies, file_id requested_id,

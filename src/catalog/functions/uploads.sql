@@ -96,7 +96,7 @@ BEGIN
   IF NOT outcome ? 'error_code' THEN
     file := ROW(id, size, (request->>'adler32')::bigint,
                 hashtextextended(coalesce(nullif(request->>'collocation_hint', ''), get_parent_path(path)), 0) | 1,
-                target.class_id, size = 0);
+                target.class_id, size = 0, (request->>'crc32c')::bigint);
     outcome := jsonb_build_object('is_stored', true, 'file_id', id, 'size', size, 'adler32', file.adler32);
   END IF;
   outcome := store_outcome(request, 'put ' || path, outcome);
@@ -113,7 +113,8 @@ BEGIN
   FROM (SELECT hashtext(request->>'path') key FROM jsonb_array_elements(requests) request ORDER BY 1) keys;
   PERFORM lock_namespace(false);
   PERFORM FROM uploads WHERE file_id = ANY (select_ids(requests, '$[*].file_id')) ORDER BY file_id FOR UPDATE;
-  SELECT array_agg(outcome), array_agg(file) FILTER (WHERE file IS NOT NULL), array_agg((file).file_id) FILTER (WHERE (file).size > 0)
+  SELECT array_agg(outcome), array_agg(file) FILTER (WHERE (file).file_id IS NOT NULL),
+         array_agg((file).file_id) FILTER (WHERE (file).size > 0)
   INTO responses, new_files, file_ids FROM jsonb_array_elements(requests) request, link_upload(request);
   INSERT INTO files SELECT * FROM unnest(new_files);
   WITH consumed AS (DELETE FROM uploads WHERE file_id = ANY (file_ids) RETURNING *)

@@ -99,7 +99,8 @@ CREATE TABLE files (
   adler32 bigint NOT NULL,
   dataset_id bigint NOT NULL,
   class_id int NOT NULL,
-  is_archived boolean NOT NULL  -- It has had all its tape copies once. Later jobs are rewrites.
+  is_archived boolean NOT NULL,  -- It has had all its tape copies once. Later jobs are rewrites.
+  crc32c bigint                  -- Null for an imported file.
 ) WITH (fillfactor = 95);
 
 -- Detached entries that await the purge.
