@@ -10,7 +10,7 @@ Scheduler::Scheduler(const node::NodeContext& context)
     : membership_(context.membership),
       settings_(context.config.settings),
       metrics_(std::make_shared<LeaderMetrics>(context.metrics)),
-      monitor_(settings_.lease_timeout_s) {
+      monitor_(settings_.lease_timeout_s, settings_.heartbeat_interval_s) {
   membership_.set_reporter([this](catalog::NodeReport& report) {
     const std::lock_guard lock(leader_mutex_);
     if (leader_) report.alarms = leader_->get_alarms();
@@ -28,7 +28,7 @@ void Scheduler::watch_nodes() {
   const Result<catalog::NodeList> list =
       membership_.get_catalog().call(catalog::ListNodes{}, settings_.lease_timeout_s);
   if (!list) {
-    monitor_.reset();
+    monitor_.record_failure();
     spdlog::warn("leases are suspended, because the nodes cannot be listed: {}", list.error().message);
     return;
   }

@@ -48,6 +48,20 @@ def test_catalog_failover_expires_no_lease(cluster):
     assert not any("expiring node" in cluster.read_log(name) for name in cluster.get_node_names("scheduler"))
 
 
+@pytest.mark.settings(schedulers=1)
+def test_only_the_dead_node_expires_although_observations_keep_having_gaps(cluster):
+    leader = cluster.wait_for_leader("scheduler")
+    cluster.kill("tape-0")
+
+    def pause_leader_and_list_expired_nodes():
+        cluster.pause(leader)
+        time.sleep(1.2)  # Over a third of lease_timeout_s.
+        cluster.resume(leader)
+        time.sleep(0.5)
+        return list_expired_nodes(cluster)
+    assert wait_until(pause_leader_and_list_expired_nodes) == ["tape-0"]
+
+
 def test_uptime_stops_while_nothing_replicates(cluster):
     def get_uptime():
         return cluster.query_catalog("SELECT uptime_s FROM scheduler_state")[0][0]
