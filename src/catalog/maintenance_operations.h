@@ -21,8 +21,8 @@ struct MaintenanceStep {
 // reclaim_tapes            makes unmounted tapes with no live segment scratch
 // expire_pins              drops pins whose lifetime has passed
 // grant_pins               completes the stage requests of files on disk that waited for pin budget
-// resume_deferred          queues deferred archive jobs again, and ends a tape's retry delay after a clock step
-// lower_future_times       keeps a backward clock step from postponing a tape's reclaim or verification
+// resume_deferred          queues deferred archive jobs again
+// lower_future_times       keeps a backward clock step from postponing a retry, or a tape's reclaim or verification
 // reassign_recalls         gives a blocked user's recall to another user who waits for the same file
 // fail_unloadable_recalls  fails the stage requests of files none of whose tapes can be loaded
 // purge_removed_nodes      drops the replicas and notices of removed nodes

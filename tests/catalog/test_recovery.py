@@ -80,7 +80,8 @@ def test_backward_clock_jump_ends_retry_delays(catalog):
                     is_verified=False, error="medium error", retry_delay_s=600)
 
     def count_delays():
-        catalog.require("resume_deferred", term=catalog.term, limit=10)
+        for function in ("resume_deferred", "lower_future_times"):
+            catalog.require(function, term=catalog.term, limit=10)
         return catalog.query("SELECT (SELECT count(retry_at_s) FROM tapes), count(retry_at_s) FROM archive_jobs")[0]
     assert count_delays() == (1, 1)
     catalog.query("CREATE OR REPLACE FUNCTION get_time() RETURNS float8 LANGUAGE sql STABLE "

@@ -33,10 +33,10 @@ BEGIN
   RETURN cardinality(child_ids);
 END $$;
 
--- The age of the next delete in the queue, or zero. A time in the future comes from a clock step.
+-- The age of the next delete in the queue, or zero.
 CREATE FUNCTION get_purge_lag() RETURNS float8 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN coalesce(abs(get_time() - (SELECT deleted_at_s FROM purge_queue ORDER BY purge_id LIMIT 1)), 0);
+  RETURN greatest(get_time() - (SELECT deleted_at_s FROM purge_queue ORDER BY purge_id LIMIT 1), 0);
 END $$;
 
 CREATE FUNCTION purge_deleted(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -167,36 +167,42 @@ BEGIN
   RETURN count_items(cardinality(file_ids));
 END $$;
 
--- A tape's failure in the future, or a job's delay of over a minute, comes from a clock that jumped back.
 CREATE FUNCTION resume_deferred(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   now_s float8 := get_time();
   resumed_count int;
 BEGIN
   IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
-  UPDATE tapes SET retry_at_s = NULL, failed_at_s = NULL
-  WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM tapes WHERE failed_at_s > now_s + 1 FOR UPDATE SKIP LOCKED));
   UPDATE archive_jobs SET retry_at_s = NULL
-  WHERE ctid = ANY (ARRAY(SELECT ctid FROM archive_jobs
-                          WHERE retry_at_s IS NOT NULL AND retry_at_s NOT BETWEEN now_s AND now_s + 61
+  WHERE ctid = ANY (ARRAY(SELECT ctid FROM archive_jobs WHERE retry_at_s < now_s
                           LIMIT (request->>'limit')::int FOR UPDATE SKIP LOCKED));
   GET DIAGNOSTICS resumed_count = ROW_COUNT;
   RETURN count_items(resumed_count);
 END $$;
 
-CREATE FUNCTION lower_future_times(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET enable_seqscan = on AS $$
+-- Repairs the timers after a backward clock step. No job is deferred for over a minute. The creation times of jobs are
+-- too many to rewrite; see ClusterState::get_age_s.
+CREATE FUNCTION lower_future_times(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
+  row_limit int := request->>'limit';
   now_s float8 := get_time();
   tape_count int;
+  job_count int;
 BEGIN
   IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
   UPDATE tapes SET oldest_delete_at_s = CASE WHEN oldest_delete_at_s > now_s THEN now_s ELSE oldest_delete_at_s END,
                    tail_since_s = CASE WHEN tail_since_s > now_s THEN now_s ELSE tail_since_s END,
-                   verified_at_s = least(verified_at_s, now_s)
-  WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM tapes WHERE greatest(oldest_delete_at_s, tail_since_s, verified_at_s) > now_s + 1
-                             LIMIT (request->>'limit')::int FOR UPDATE SKIP LOCKED));
+                   verified_at_s = least(verified_at_s, now_s),
+                   retry_at_s = CASE WHEN failed_at_s > now_s + 1 THEN NULL ELSE retry_at_s END,
+                   failed_at_s = CASE WHEN failed_at_s > now_s + 1 THEN NULL ELSE failed_at_s END
+  WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM tapes
+                             WHERE tape_id > 0 AND greatest(oldest_delete_at_s, tail_since_s, verified_at_s, failed_at_s) > now_s + 1
+                             LIMIT row_limit FOR UPDATE SKIP LOCKED));
   GET DIAGNOSTICS tape_count = ROW_COUNT;
-  RETURN count_items(tape_count);
+  UPDATE archive_jobs SET retry_at_s = NULL
+  WHERE ctid = ANY (ARRAY(SELECT ctid FROM archive_jobs WHERE retry_at_s > now_s + 61 LIMIT row_limit FOR UPDATE SKIP LOCKED));
+  GET DIAGNOSTICS job_count = ROW_COUNT;
+  RETURN count_items(tape_count + job_count);
 END $$;
 
 CREATE FUNCTION expire_records(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
