@@ -1,6 +1,7 @@
 #include <atomic>
 
 #include "bench/operator_actions.h"
+#include "bench/report.h"
 #include "cluster/cluster.h"
 #include "common/clock.h"
 #include "common/tick_report.h"
@@ -107,24 +108,21 @@ Result<QueueSample> sample_queues(const Run& run) {
   return sample;
 }
 
-// A drive's rate is that of a mount that lasted throughout the window, on a tape whose queue is of the usual length.
-void print_rates(const std::string& name, QueueSample first, QueueSample last, int64_t usual_job_count) {
-  const double window_s = last.time_s - first.time_s;
-  print_figure(name + "_files_per_s", static_cast<double>(first.job_count - last.job_count) / window_s);
-  std::vector<int64_t> recalled_counts;
+// A drive's rate is that of a mount that lasted from `first` to `last`. A hot tape's queue exceeds usual_job_count.
+void print_drive_rates(const std::string& name, QueueSample first, QueueSample last, int64_t usual_job_count) {
+  std::map<std::string, std::vector<double>> rates_by_kind;
   for (const auto& [mount_id, tape] : first.tapes_by_mount) {
     const int64_t job_count = first.counts_by_tape[tape];
     const int64_t remaining_count = last.counts_by_tape[tape];
-    if (last.tapes_by_mount.contains(mount_id) && job_count <= usual_job_count && remaining_count > 0) {
-      recalled_counts.push_back(job_count - remaining_count);
-    }
+    if (!last.tapes_by_mount.contains(mount_id) || remaining_count == 0) continue;
+    rates_by_kind[job_count > usual_job_count ? "_hot_drive" : "_drive"].push_back(
+        static_cast<double>(job_count - remaining_count) / (last.time_s - first.time_s));
   }
-  if (recalled_counts.empty()) return;
-  std::ranges::sort(recalled_counts);
-  print_figure(name + "_drive_count", static_cast<double>(recalled_counts.size()));
-  for (const size_t percent : {0, 1, 10, 50}) {
-    print_figure(fmt::format("{}_drive_p{}_files_per_s", name, percent),
-                 static_cast<double>(recalled_counts[recalled_counts.size() * percent / 100]) / window_s);
+  for (const auto& [kind, rates] : rates_by_kind) {
+    print_figure(name + kind + "_count", static_cast<double>(rates.size()));
+    for (const int percent : {0, 10, 50}) {
+      print_figure(fmt::format("{}{}_p{}_files_per_s", name, kind, percent), bench::compute_percentile(rates, percent));
+    }
   }
 }
 
@@ -136,8 +134,13 @@ Status run_drives(const Run& run, const std::string& name, int64_t usual_job_cou
   FTA_TRY(bench::set_drives_up(run, std::numeric_limits<int>::max(), {}));
   sleep_for(settings.mount_s + kWarmUpS, run.stop);
   const QueueSample first = FTA_TRY(sample_queues(run));
-  sleep_for(window_s, run.stop);
-  print_rates(name, first, FTA_TRY(sample_queues(run)), usual_job_count);
+  // Drives share the catalog, so their rates are comparable only while all are reading: before the first tape is done.
+  sleep_for(window_s / 3, run.stop);
+  print_drive_rates(name, first, FTA_TRY(sample_queues(run)), usual_job_count);
+  sleep_for(first.time_s + window_s - get_monotonic_s(), run.stop);
+  const QueueSample last = FTA_TRY(sample_queues(run));
+  print_figure(name + "_files_per_s",
+               static_cast<double>(first.job_count - last.job_count) / (last.time_s - first.time_s));
   print_ticks(name, FTA_TRY(reader.read_new_ticks()));
   if (kills_leader) FTA_TRY(measure_takeover(run, name));
   FTA_TRY(bench::set_drives_up(run, 0, {}));

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <sstream>
 
+#include "bench/report.h"
 #include "common/clock.h"
 #include "common/parallel.h"
 #include "http/client.h"
@@ -14,12 +15,11 @@ void print_figure(std::string_view name, double value) {
   std::fflush(stdout);
 }
 
-void print_percentiles_ms(const std::string& name, std::vector<double> durations_s) {
+void print_percentiles_ms(const std::string& name, const std::vector<double>& durations_s) {
   if (durations_s.empty()) return;
-  std::ranges::sort(durations_s);
-  print_figure(name + "_p50_ms", 1000 * durations_s[durations_s.size() / 2]);
-  print_figure(name + "_p99_ms", 1000 * durations_s[durations_s.size() * 99 / 100]);
-  print_figure(name + "_max_ms", 1000 * durations_s.back());
+  for (const auto& [suffix, percent] : {std::pair("_p50_ms", 50), {"_p99_ms", 99}, {"_max_ms", 100}}) {
+    print_figure(name + suffix, 1000 * bench::compute_percentile(durations_s, percent));
+  }
 }
 
 Status check_count(std::string_view description, int64_t actual, int64_t expected) {

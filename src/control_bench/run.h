@@ -28,7 +28,7 @@ struct Run : bench::Testbed {
 
 void print_figure(std::string_view name, double value);
 // Prints the median, the p99 and the maximum, if there is a sample.
-void print_percentiles_ms(const std::string& name, std::vector<double> durations_s);
+void print_percentiles_ms(const std::string& name, const std::vector<double>& durations_s);
 
 // Returns the error `internal` with `description`, unless `actual` equals `expected`.
 Status check_count(std::string_view description, int64_t actual, int64_t expected);
