@@ -1,22 +1,25 @@
-"""Probes that need an idle cluster, and so follow the final checks of a run."""
+"""Probes that need an idle cluster, and so follow the final checks of a run. Each leaves the cluster running."""
 
-import pathlib
+import json
 import random
 import time
 from typing import Iterator
 
-from cluster import Cluster
 from final_checks import list_unsettled_values
 from final_state import observe_cluster, wait_until_settled
-from history import Record, Violation, wait_until
+from history import Record, Violation, generate_content, hash_bytes, wait_until
 from injector import Injector
-from rule_probes import delete_path, store_file
+from recording_client import create_json_request, has_status
+from rule_probes import delete_path, find_replicas, put_file, store_file
 from simulated_cluster import SimulatedCluster
-from storage import restore_snapshot, summarize_storage, take_snapshot
+from storage import describe_tape_copy
+from transient_faults import STALE_MOUNT_S
+from workload import create_stat_request, evict_files
 
 CLOCK_CHANGE_S = 2
-HALT_TIMEOUT_S = 90
-NEW_FILE_COUNT = 10  # The final read-back has evicted every replica.
+STEP_TIMEOUT_S = 60
+STALE_WRITER_ACTIVITY_S = 2
+PRESSURE_FILE_COUNT = 110  # Of 300 kB, which exceeds the three buffer nodes of 10 MB.
 
 
 def check_delete_under_fast_clock(cluster: SimulatedCluster, injector: Injector,
@@ -37,46 +40,99 @@ def check_delete_under_fast_clock(cluster: SimulatedCluster, injector: Injector,
             for kind, detail in list_unsettled_values(observe_cluster(injector.client))]
 
 
-def list_member_directories(cluster: Cluster) -> list[pathlib.Path]:
-    return [cluster.get_data_directory(member) / "postgresql" for member in cluster.list_nodes("catalog")]
+class ProbeFailure(Exception):
+    """A step that precedes the check has failed. The argument is the violation."""
 
 
-def get_snapshot_path(directory: pathlib.Path) -> pathlib.Path:
-    """It is outside the data directory, which a destructive fault can replace."""
-    return directory.parent.with_suffix(".first")
+def store_required_file(injector: Injector, generator: random.Random) -> Record:
+    if not (put := store_file(injector, generator)):
+        raise ProbeFailure(Violation("unavailable", "an idle cluster refused every upload of a closing probe"))
+    return put
 
 
-def take_catalog_snapshot(injector: Injector) -> None:
-    members = injector.cluster.list_nodes("catalog")
-    with injector.reserve_nodes(members):
-        injector.record_fault("pause_all_members", members)
-        with injector.pause_nodes(members):
-            for directory in list_member_directories(injector.cluster):
-                take_snapshot(directory, get_snapshot_path(directory))
+def wait_until_archived(injector: Injector, put: Record) -> Record:
+    """Returns the file's entry."""
+    entry: Record = {}
+
+    def is_archived() -> bool:
+        entry.update(injector.client.fetch_json(create_stat_request(put["path"])) or {})
+        return "tape" in entry.get("locality", "")
+
+    if not wait_until(is_archived, STEP_TIMEOUT_S):
+        raise ProbeFailure(Violation("not_archived", f"after {STEP_TIMEOUT_S} s in a closing probe: {entry}"))
+    return entry
 
 
-def list_stored_items(summary: Record) -> set[str]:
-    return {*(f"{replica['name']} {replica.get('sha1')}" for replica in summary["replicas"]),
-            *(f"{tape['name']} {segment}" for tape in summary["tapes"] for segment in tape["segments"])}
+def check_nodes_down(injector: Injector, generator: random.Random) -> Iterator[Violation]:
+    """While a catalog member and a buffer node stay down, files are archived and each of the two has an alarm."""
+    member, node = injector.choose_node(generator, "catalog"), injector.choose_node(generator, "buffer")
+    alarms: list[Record] = []
+
+    def has_alarms(is_expected: bool) -> bool:
+        if not (status := injector.client.fetch_status()):
+            return False
+        alarms[:] = status["alarms"]
+        return is_expected == any("catalog member" in alarm["message"] for alarm in alarms) == any(
+            alarm["source"] == node and "down" in alarm["message"] for alarm in alarms)
+
+    with injector.kill_nodes([member, node]):
+        if not wait_until(lambda: has_alarms(True), STEP_TIMEOUT_S):
+            yield Violation("wrong_alarms", f"{member} and {node} are down for {STEP_TIMEOUT_S} s: {alarms}")
+        wait_until_archived(injector, store_required_file(injector, generator))
+    if not wait_until(lambda: has_alarms(False), 2 * STEP_TIMEOUT_S):
+        yield Violation("wrong_alarms", f"{2 * STEP_TIMEOUT_S} s after the start of {member} and {node}: {alarms}")
 
 
-def check_older_catalog(injector: Injector, generator: random.Random) -> Iterator[Violation]:
-    """R7: the catalog goes back to its snapshot. Every node must stop and destroy nothing, restarted or not."""
-    for _ in range(NEW_FILE_COUNT):
-        store_file(injector, generator)
-    wait_until_settled(injector.client, HALT_TIMEOUT_S)
-    cluster = injector.cluster
-    members = cluster.list_nodes("catalog")
-    nodes = [node for node in cluster.list_nodes() if node not in members]
-    restart_probability = generator.choice([0, 0.5, 1])
-    stopped_nodes = members + [node for node in nodes if generator.random() < restart_probability]
-    cluster.change_nodes("kill", stopped_nodes)
-    items = list_stored_items(summarize_storage(cluster.list_storage_directories()))
-    for directory in list_member_directories(cluster):
-        restore_snapshot(directory, get_snapshot_path(directory))
-    cluster.change_nodes("start", stopped_nodes)
-    if not wait_until(lambda: not any(map(cluster.is_running, nodes)), HALT_TIMEOUT_S):
-        yield Violation("not_halted", f"{list(filter(cluster.is_running, nodes))} still run {HALT_TIMEOUT_S} s after "
-                        f"the catalog was replaced; members: {[cluster.describe_node(m)['detail'] for m in members]}")
-    if missing_items := items - list_stored_items(summarize_storage(cluster.list_storage_directories())):
-        yield Violation("destroyed_by_older_catalog", str(sorted(missing_items)))
+def check_pinned_replica(injector: Injector, generator: random.Random) -> Iterator[Violation]:
+    """P4: one of a pinned file's replicas outlasts another user's release and a full buffer.
+
+    The replicas are compared by name, because the repair would recall an evicted file again within a second.
+    """
+    client, directories = injector.client, injector.cluster.list_buffer_directories()
+    wait_until_archived(injector, put := store_required_file(injector, generator))
+    request = create_json_request("/api/v1/stage", {"files": [{"path": put["path"]}]})
+    request.headers["Authorization"] = f"Bearer {injector.cluster.create_token('pin-owner', 'storage.stage:/')}"
+    if not has_status(stage := client.send(request), 201) or not wait_until(
+            lambda: observe_cluster(client)["status"]["buffer"]["pinned_files"], STEP_TIMEOUT_S):
+        raise ProbeFailure(Violation("stuck_job", f"a file on disk is not pinned after {STEP_TIMEOUT_S} s: {stage}"))
+    replicas = set(find_replicas(directories, put))
+    evict_files(client, [put["path"]])
+    pressure_puts = [put_file(injector, generator) for _ in range(PRESSURE_FILE_COUNT)]
+    if not replicas & set(find_replicas(directories, put)):
+        yield Violation("evicted_in_use", f"{put['path']} is pinned, and has none of its replicas {replicas}")
+    for pressure_put in [put, *pressure_puts]:
+        delete_path(injector, pressure_put["path"])
+
+
+def check_stale_writer(injector: Injector, generator: random.Random) -> Iterator[Violation]:
+    """R6: a server is paused before it loads a tape for writing, and resumes after another has appended to that tape.
+
+    All other drives are down until then, so that the paused mount is the write mount of a known file. No tape may
+    have dead bytes, or a repack could move the file.
+    """
+    cluster, node = injector.cluster, injector.choose_node(generator, "tape")
+
+    def list_drives() -> list[Record]:
+        return list(json.loads(cluster.run_client("drive", "ls", "--json")))
+
+    drive = next(drive["name"] for drive in list_drives() if drive["node"] == node)
+    cluster.run_client("drive", "down", "--all")
+    if not wait_until(lambda: not any(drive["tape"] or drive["mount_id"] for drive in list_drives()), STEP_TIMEOUT_S):
+        yield Violation("stuck_job", f"drives that are down for {STEP_TIMEOUT_S} s hold tapes: {list_drives()}")
+    put = store_required_file(injector, generator)
+    with injector.arm_fault_point(node, "mount.before_load", "pause") as marker:
+        cluster.run_client("drive", "up", drive)
+        wait_until(marker.exists, STEP_TIMEOUT_S, 0.05)
+        stale_drive = next(other for other in list_drives() if other["name"] == drive)
+        with injector.pause_nodes([node]):
+            time.sleep(STALE_MOUNT_S)
+            cluster.run_client("drive", "up", "--all")
+            entry = wait_until_archived(injector, put)
+    time.sleep(STALE_WRITER_ACTIVITY_S)
+    injector.client.recorder.append("stale_writer", drive=stale_drive, tape_copies=entry["tape_copies"])
+    if not cluster.is_running(node):
+        raise ProbeFailure(Violation("unexpected_exit", f"{node} has exited after its stale mount {stale_drive}"))
+    for copy in entry["tape_copies"]:
+        segment = describe_tape_copy(cluster.get_library_directories()[copy["library"]], copy)
+        if segment.get("sha1") != hash_bytes(generate_content(put)):
+            yield Violation("copy_not_on_tape", f"after the stale mount {stale_drive}, {copy} is {segment}")

@@ -74,9 +74,12 @@ class Cluster:
     def read_token(self) -> str:
         return str(self._read_description("buffer-0")["admin_token"])
 
+    def run_client(self, *arguments: object) -> str:
+        """Runs `fta` with the admin token."""
+        return run_command(BIN_DIRECTORY / "fta", *arguments, "--dir", self.get_launcher_directory("buffer-0"))
+
     def create_token(self, subject: str, scope: str) -> str:
-        return run_command(BIN_DIRECTORY / "fta", "token", "create", "--subject", subject, "--scope", scope,
-                           "--dir", self.get_launcher_directory("buffer-0")).strip()
+        return self.run_client("token", "create", "--subject", subject, "--scope", scope).strip()
 
     def change_nodes(self, command: str, nodes: list[str]) -> None:
         """Runs `fta cluster kill|start|pause|resume` for all `nodes` at once."""

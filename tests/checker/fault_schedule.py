@@ -43,6 +43,7 @@ def inject_transient_faults(injector: Injector, schedule: FaultSchedule, thread_
         if not injector.wait_until_fault_allowed():
             return
         faults[name](injector, generator)
+        injector.record_fault_ends()
 
 
 def inject_destructive_faults(injector: Injector, schedule: FaultSchedule) -> None:
@@ -53,6 +54,7 @@ def inject_destructive_faults(injector: Injector, schedule: FaultSchedule) -> No
         if not injector.wait_until_fault_allowed() or time.monotonic() > deadline_s:
             return
         if fault_id := faults[name](injector, random.Random(f"{seed} {index}")):
+            injector.record_fault_ends()
             if evidence := wait_until_repaired(injector):
                 injector.client.recorder.report("not_repaired", f"fault {fault_id} ({name}): {evidence}")
                 return
@@ -72,6 +74,7 @@ def probe_rules(injector: Injector) -> None:
     for probe in [read_corrupt_replica, *list_transient_probes().values()]:
         if injector.wait_until_fault_allowed():
             probe(injector, generator)
+            injector.record_fault_ends()
 
 
 def run_workload(injector: Injector, schedule: FaultSchedule, has_faults: bool,
@@ -87,6 +90,7 @@ def run_workload(injector: Injector, schedule: FaultSchedule, has_faults: bool,
                 if has_faults:
                     probe_rules(injector)
                     before_faults()
+                    injector.record_fault_ends()
                     destructive_futures.append(pool.submit(inject_destructive_faults, injector, schedule))
                     futures.extend(pool.submit(inject_transient_faults, injector, schedule, index)
                                    for index in range(schedule.transient_thread_count))

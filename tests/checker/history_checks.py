@@ -10,6 +10,7 @@ from history import (TAPE_COPY_COUNT, Record, Violation, generate_content, hash_
                      select_operations)
 from linearizability import MUTATIONS, check_linearizability, get_group
 from recording_client import has_status
+from refusals import check_buffer_full_refusals
 from versions import Versions, get_file_id
 from workload import is_refused
 
@@ -209,11 +210,28 @@ def check_reclaim_deadline(history: list[Record], versions: Versions) -> Iterato
             yield Violation("unlink_late", f"replicas of the deleted files {sorted(file_ids)} remain after the purge")
 
 
+def check_disk_usage(history: list[Record]) -> Iterator[Violation]:
+    for sample in select_events(history, "disk_usage"):
+        if max(sample["payload_bytes"].values()) > sample["capacity_bytes"]:
+            yield Violation("capacity_exceeded", str(sample))
+
+
+def check_full_pool_alarms(history: list[Record]) -> Iterator[Violation]:
+    """Also fails if the filler has not filled a pool, in which case the run has not tested the reserve for repack."""
+    statuses = [sample["status"] for sample in select_events(history, "status")]
+    if select_events(history, "pool_filler") and statuses:
+        messages = {alarm["message"] for status in statuses for alarm in status["alarms"]}
+        for pool in statuses[0]["tape"]["pools"]:
+            if not any(message.startswith(f"pool {pool['name']} has no scratch tape") for message in messages):
+                yield Violation("wrong_alarms", f"no status says that {pool['name']} has no scratch tape")
+
+
 def check_history(history: list[Record], summaries: list[Record]) -> list[Violation]:
     """`summaries` describe storage and nodes, and must cover every machine; none skips those checks."""
     versions = Versions(history)
     return [*(Violation(record["kind"], record["detail"]) for record in select_events(history, "violation")),
             *check_linearizability(history, versions), *check_bytes(history, versions), *check_refusals(history),
             *check_idempotency(history), *check_evictions(history), *check_archived_claims(history, versions),
-            *check_pins(history), *check_windows(history), *check_losses(history),
+            *check_pins(history), *check_windows(history), *check_losses(history), *check_disk_usage(history),
+            *check_full_pool_alarms(history), *check_buffer_full_refusals(history),
             *check_reclaim_deadline(history, versions), *check_final_state(history, versions, summaries)]

@@ -1,5 +1,6 @@
 """What the faults share: exclusive use of nodes, fault points and the record of each fault."""
 
+import collections
 import contextlib
 import itertools
 import pathlib
@@ -29,6 +30,7 @@ class Injector:
         self._is_suspended = False
         self._locks = {node: threading.Lock() for node in cluster.list_nodes()}
         self._fault_ids = itertools.count(1)
+        self._open_fault_ids: dict[int, list[int]] = collections.defaultdict(list)  # By thread.
 
     def wait_until_fault_allowed(self) -> bool:
         """Returns False if the faults have ended."""
@@ -57,9 +59,15 @@ class Injector:
 
     def record_fault(self, kind: str, targets: list[str], **details: object) -> int:
         fault_id = next(self._fault_ids)
+        self._open_fault_ids[threading.get_ident()].append(fault_id)
         self.client.recorder.append("fault", fault_id=fault_id, kind=kind, targets=targets,
                                     wall_time=time.strftime("%H:%M:%S", time.gmtime()), **details)
         return fault_id
+
+    def record_fault_ends(self) -> None:
+        """Records that the faults which this thread has started are over."""
+        for fault_id in self._open_fault_ids.pop(threading.get_ident(), []):
+            self.client.recorder.append("fault_end", fault_id=fault_id)
 
     @contextlib.contextmanager
     def reserve_nodes(self, nodes: list[str]) -> Iterator[None]:

@@ -7,18 +7,19 @@ $FTA_BIN_DIRECTORY (default build/test/bin). DIRECTORY is kept.
 """
 
 import argparse
-import concurrent.futures
 import json
 import pathlib
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import BIN_DIRECTORY, Cluster
 from fault_schedule import FaultSchedule, run_workload
-from history import Record, Recorder, wait_until
+from history import Record, Recorder, load_history, wait_until
 from injector import Injector
 from recording_client import RecordingClient, Request, has_status
+from refusals import list_refusals, summarize_refusals, watch_refusals
 from seeded_run import describe_members, finish_run
 from standalone import format_violations
 from watchdog import watch_status
@@ -64,6 +65,7 @@ def follow_trace(injector: Injector, operations: list[Record], start_s: float) -
                 if not wait_until(lambda: not all(map(cluster.is_running, nodes)), KILL_TIMEOUT_S):
                     injector.client.recorder.append("not_reached", fault_id=fault_id)
                 wait_until(lambda: all(map(cluster.is_running, nodes)), kill["restart_after_s"] + KILL_TIMEOUT_S)
+                injector.record_fault_ends()
         stop_event.wait(start_s + operations[-1]["t"] - LAST_FAULT_LEAD_S - time.monotonic())
     finally:
         stop_event.set()
@@ -78,6 +80,12 @@ def check_replay(replay: subprocess.Popen[bytes], report_path: pathlib.Path, rec
     if exit_status:
         recorder.report("replay_failed", f"exit status {exit_status}; violations {report.get('violations')}; "
                         f"unfinished {report.get('unfinished')}; see replay.log")
+
+
+def report_refusals(history_path: pathlib.Path) -> None:
+    refusals = list_refusals(load_history(history_path))
+    history_path.with_name("refusals.jsonl").write_text("".join(json.dumps(refusal) + "\n" for refusal in refusals))
+    log_progress("refused uploads, each of which is in refusals.jsonl:\n" + summarize_refusals(refusals))
 
 
 def run_under_load(options: argparse.Namespace) -> Record:
@@ -95,14 +103,16 @@ def run_under_load(options: argparse.Namespace) -> Record:
         # The last repair must end before the replayer's audit.
         schedule = FaultSchedule(operations[-1]["t"], transient_thread_count=2, max_gap_s=options.max_gap_s,
                                  destructive_fraction=0.6)
-        with watch_status(client, lambda: describe_members(cluster)), concurrent.futures.ThreadPoolExecutor() as pool:
-            follower = pool.submit(follow_trace, injector, operations, start_s)
-            run_workload(injector, schedule, has_faults=not options.no_faults)
-            follower.result()
-        log_progress("the checker's clients and faults have ended")
-        if client.abort_event.is_set():
-            replay.terminate()
-        check_replay(replay, report_path, recorder)
+        with watch_refusals(cluster, client):
+            with watch_status(client, lambda: describe_members(cluster)), ThreadPoolExecutor() as pool:
+                follower = pool.submit(follow_trace, injector, operations, start_s)
+                run_workload(injector, schedule, has_faults=not options.no_faults)
+                follower.result()
+            log_progress("the checker's clients and faults have ended")
+            if client.abort_event.is_set():
+                replay.terminate()
+            check_replay(replay, report_path, recorder)
+        report_refusals(recorder.path)
         if not client.abort_event.is_set():
             injector.record_fault("restart_cluster", cluster.list_nodes())
             cluster.run_launcher("buffer-0", "up", *(f"--set={setting}" for setting in FINAL_SETTINGS))

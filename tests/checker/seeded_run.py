@@ -5,31 +5,46 @@ import json
 import pathlib
 import random
 import time
+from typing import Callable, Iterable
 
-from closing_probes import check_delete_under_fast_clock, check_older_catalog, take_catalog_snapshot
-from cluster import Cluster
+from closing_probes import (ProbeFailure, check_delete_under_fast_clock, check_nodes_down, check_pinned_replica,
+                            check_stale_writer)
+from cluster import Cluster, has_fault_points
 from fake_clocks import FAKETIME_LIBRARIES
 from fault_schedule import FaultSchedule, run_workload
 from final_checks import check_storage
 from final_state import record_final_state
-from history import Record, Recorder, load_history, select_events, wait_until
+from halt_probes import check_older_catalog, check_unissued_file_id, take_catalog_snapshot
+from history import Record, Recorder, Violation, load_history, select_events, wait_until
 from history_checks import check_history
 from injector import Injector
 from node_state import describe_nodes, is_recovered, list_fatal_log_lines
+from pool_filler import PoolFiller
 from recording_client import RecordingClient, Request, has_status
 from simulated_cluster import SimulatedCluster
 from standalone import are_all_nodes_alive, count_outcomes
-from storage import summarize_storage
+from storage import measure_payload_bytes, summarize_storage
 from versions import Versions
 from watchdog import watch_status
 from workload import Workload
 
 RECOVERY_TIMEOUT_S = 90
 RECLAIM_DEADLINE_S = 30  # As in settings.toml.
+BUFFER_CAPACITY_BYTES = 10_000_000  # Likewise.
+DISK_SAMPLE_INTERVAL_S = 0.5
+TAPES_PER_LIBRARY = 40
+TAPES_PER_FULL_LIBRARY = 12
 
 
 def describe_members(cluster: Cluster) -> str:
     return f"Members: {[cluster.describe_node(member)['detail'] for member in cluster.list_nodes('catalog')]}"
+
+
+def sample_disk_usage(injector: Injector) -> None:
+    while not injector.workload.stop_event.wait(DISK_SAMPLE_INTERVAL_S):
+        injector.client.recorder.append("disk_usage", capacity_bytes=BUFFER_CAPACITY_BYTES, payload_bytes={
+            directory.name: measure_payload_bytes(directory)
+            for directory in injector.cluster.list_buffer_directories()})
 
 
 def wait_until_recovered(injector: Injector) -> None:
@@ -81,24 +96,50 @@ def finish_run(injector: Injector, timeout_s: float, reclaim_deadline_s: float) 
             "violations": check_history(history, [summary])}
 
 
+def run_closing_probes(cluster: SimulatedCluster, injector: Injector, has_full_pools: bool, result: Record) -> None:
+    """Adds to `result`. Stops at the first violation, whose diagnosis needs the state that a later probe changes."""
+    probes: dict[str, Callable[[Injector, random.Random], Iterable[Violation]] | None] = {
+        "stale_writer": check_stale_writer if has_fault_points() else None,
+        "delete_under_fast_clock": (lambda *_: check_delete_under_fast_clock(cluster, injector, RECLAIM_DEADLINE_S))
+        if cluster.has_fake_clocks else None,
+        "pin_under_pressure": None if has_full_pools else check_pinned_replica,
+        "nodes_stay_down": check_nodes_down, "unissued_file_id": check_unissued_file_id,
+        "older_catalog": check_older_catalog}
+    for name, probe in probes.items():
+        if not probe or result["violations"]:
+            continue
+        wait_until_recovered(injector)
+        try:
+            if violations := select_events(load_history(injector.client.recorder.path), "violation"):
+                raise ProbeFailure(Violation(violations[0]["kind"], f"before {name}: {violations[0]['detail']}"))
+            if name != "pin_under_pressure":  # It injects no fault.
+                result["faults"][name] = 1
+            result["violations"] += probe(injector, random.Random(f"{name} {injector.workload.seed}"))
+        except ProbeFailure as failure:
+            result["violations"] += failure.args
+
+
 def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_faults: bool,
              is_isolated: bool) -> Record:
-    """Leaves history.jsonl, storage.json and the stopped cluster in `directory`. Every third seed has clock jumps."""
-    cluster = SimulatedCluster(directory, is_isolated, has_fake_clocks=bool(FAKETIME_LIBRARIES) and seed % 3 == 0)
+    """Leaves history.jsonl, storage.json and the stopped cluster in `directory`.
+
+    Every third seed has clock jumps, and every fourth fills the tape pools.
+    """
+    has_full_pools = seed % 4 == 0
+    cluster = SimulatedCluster(directory, is_isolated, has_fake_clocks=bool(FAKETIME_LIBRARIES) and seed % 3 == 0,
+                               tape_count=TAPES_PER_FULL_LIBRARY if has_full_pools else TAPES_PER_LIBRARY)
     try:
         cluster.start()
         client = RecordingClient(cluster.list_endpoints(), cluster.read_token(), Recorder(directory / "history.jsonl"))
         injector = Injector(cluster, Workload(client, seed, cluster.get_library_directories()))
+        injector.workload.other_clients.append(lambda: sample_disk_usage(injector))
+        if has_full_pools:
+            injector.workload.other_clients.append(PoolFiller(injector.workload).run)
         with watch_status(client, lambda: describe_members(cluster)):
             run_workload(injector, schedule, has_faults, lambda: take_catalog_snapshot(injector))
         result = finish_run(injector, RECOVERY_TIMEOUT_S, RECLAIM_DEADLINE_S)
-        if has_faults and cluster.has_fake_clocks and not result["violations"]:
-            result["faults"]["delete_under_fast_clock"] = 1
-            result["violations"] += check_delete_under_fast_clock(cluster, injector, RECLAIM_DEADLINE_S)
-        # This replaces the catalog, which the diagnosis of an earlier violation needs.
-        if has_faults and not result["violations"]:
-            result["faults"]["older_catalog"] = 1
-            result["violations"] += check_older_catalog(injector, random.Random(f"older catalog {seed}"))
+        if has_faults:
+            run_closing_probes(cluster, injector, has_full_pools, result)
         return result
     finally:
         cluster.stop()

@@ -15,7 +15,6 @@ from cluster import BIN_DIRECTORY, Cluster, get_role, run_command
 from fake_clocks import install_fake_clocks, remove_shared_memory
 from history import wait_until
 
-TAPES_PER_LIBRARY = 40
 FIRST_PORT = 7400
 
 # The hosts of each simulated machine, which is a failure domain.
@@ -30,8 +29,10 @@ NODE_HOSTS = {node: host for host in HOSTS for node in LIBRARIES.get(host, [host
 
 
 class SimulatedCluster(Cluster):
-    def __init__(self, directory: pathlib.Path, is_isolated: bool, has_fake_clocks: bool) -> None:
+    def __init__(self, directory: pathlib.Path, is_isolated: bool, has_fake_clocks: bool, tape_count: int) -> None:
+        """`tape_count` is per library."""
         super().__init__(directory)
+        self._tape_count = tape_count
         self.is_isolated = is_isolated
         self.has_fake_clocks = has_fake_clocks
         self._bin_directory = directory / "bin" if has_fake_clocks else BIN_DIRECTORY
@@ -130,5 +131,5 @@ class SimulatedCluster(Cluster):
                 text += (f'[[hosts]]\nname = "{host}"\naddress = "{self.get_address(host)}"\ndirectory = "{host}"\n'
                          f'failure_domain = "{machine}"\nfirst_port = {FIRST_PORT}\nnodes = [{nodes}]\n')
                 if host in LIBRARIES:
-                    text += f'libraries = [{{name = "{host}", tapes = {TAPES_PER_LIBRARY}}}]\n'
+                    text += f'libraries = [{{name = "{host}", tapes = {self._tape_count}}}]\n'
         return text

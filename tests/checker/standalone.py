@@ -19,6 +19,7 @@ from final_state import record_final_state
 from history import Record, Recorder, Violation, load_history, select_events, wait_until
 from history_checks import check_history
 from node_state import describe_nodes, is_recovered, list_fatal_log_lines
+from pool_filler import PoolFiller
 from recording_client import RecordingClient
 from storage import summarize_storage
 from watchdog import watch_status
@@ -37,6 +38,8 @@ def record_history(options: argparse.Namespace) -> None:
     if not options.no_faults:
         client.recorder.append("fault", fault_id=0, kind="external", library="*")
     workload = Workload(client, options.seed, {})
+    if options.fill_pools:
+        workload.other_clients.append(PoolFiller(workload).run)
     with watch_status(client):
         workload.run(options.clients, lambda: client.abort_event.wait(options.duration_s))
     if not wait_until(lambda: client.abort_event.is_set() or are_all_nodes_alive(client), options.settle_timeout_s):
@@ -74,6 +77,7 @@ def main() -> int:
     record.add_argument("--settle-timeout-s", type=float, default=120, help="must exceed reclaim_deadline_s")
     record.add_argument("--seed", type=int, default=1)
     record.add_argument("--clients", type=int, default=10)
+    record.add_argument("--fill-pools", action="store_true", help="keeps the tape pools full; use 12 tapes a library")
     record.add_argument("--no-faults", action="store_true", help="enables the checks that hold only without faults")
     commands.add_parser("summarize").add_argument(
         "directories", type=pathlib.Path, nargs="+", help="the cluster directory, and then any storage outside it")

@@ -1,6 +1,8 @@
 """Reads and damages tape files and replicas. The parsers follow docs/tape-format.md and docs/replica-format.md."""
 
+import contextlib
 import ctypes
+import math
 import pathlib
 import shutil
 import struct
@@ -86,6 +88,33 @@ def parse_replica(data: bytes, file_id: int, replica_id: int) -> bytes:
                                      zlib.adler32(content), compute_crc32c(footer[:-4])):
         raise FormatError("wrong footer")
     return content
+
+
+def create_replica(data_directory: pathlib.Path, file_id: int, replica_id: int, content: bytes) -> pathlib.Path:
+    """Writes a valid replica of at most one block into the store of a stopped buffer node."""
+    cluster_id = (data_directory / "replicas/label").read_bytes().split()[-1]
+    footer = REPLICA_FOOTER.pack(b"FTAREPL\n", 1, cluster_id, file_id, replica_id, len(content),
+                                 zlib.adler32(content), 0)[:-4]
+    shard = f"{((replica_id >> 12) + (replica_id >> 36)) % 16:x}{replica_id % 16:x}"
+    path = data_directory / "replicas" / shard / f"{file_id}-{replica_id}"
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(content + struct.pack("<I", compute_crc32c(struct.pack("<qq", replica_id, 0) + content)) +
+                     footer + struct.pack("<I", compute_crc32c(footer)))
+    return path
+
+
+def measure_payload_bytes(data_directory: pathlib.Path) -> int:
+    """Returns the payload of the complete replicas that two scans both find, and which therefore coexisted."""
+    def scan_lengths() -> dict[pathlib.Path, int]:
+        lengths = {}
+        with contextlib.suppress(FileNotFoundError):  # A fault can replace the directory.
+            for path in list(data_directory.glob("replicas/??/*[0-9]")):
+                with contextlib.suppress(FileNotFoundError):
+                    lengths[path] = max(0, path.stat().st_size - REPLICA_FOOTER.size)
+        return lengths
+
+    return sum(length - 4 * math.ceil(length / (REPLICA_BLOCK_BYTES + 4))
+               for _, length in scan_lengths().items() & scan_lengths().items())
 
 
 def describe_replica(path: pathlib.Path) -> Record:

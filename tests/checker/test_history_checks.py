@@ -102,6 +102,27 @@ def probe_pin(is_on_disk):
     return {"event": "pin_probe", "start_s": 5, "time_s": 6, "is_on_disk": is_on_disk}
 
 
+def sample_gateways(time_s, refusal_count, available_bytes):
+    return [{"event": "gateway_sample", "time_s": time_s, "node": f"buffer-{index}", "refusal_count": refusal_count,
+             "available_bytes": node_bytes} for index, node_bytes in enumerate(available_bytes)]
+
+
+def fill_disk(start_s, end_s):
+    return [inject(start_s, kind="disk_full", point="disk.full", targets=["buffer-0"]),
+            {"event": "fault_end", "fault_id": 1, "time_s": end_s}]
+
+
+def sample_disk(payload_bytes):
+    return {"event": "disk_usage", "capacity_bytes": 10, "payload_bytes": {"buffer-0": payload_bytes}}
+
+
+def fill_pool(*messages):
+    sample = sample_status(1)
+    sample["status"]["tape"]["pools"] = [{"name": "pool-0"}]
+    sample["status"]["alarms"] = [{"message": message} for message in messages]
+    return [{"event": "pool_filler"}, sample]
+
+
 def list_violation_kinds(history, summaries=()):
     return {violation.kind for violation in check_history(history, list(summaries))}
 
@@ -185,6 +206,17 @@ HISTORIES = {
     "reclaim is late after the faults": (
         [inject(1), {"event": "idle", "time_s": 50}, sample_status(81, oldest_delete_age_s=70)], ["reclaim_late"]),
     "late unlink": ([put(0, 1), {"event": "remaining_replicas", "file_ids": [1]}], ["unlink_late"]),
+    "buffer is at its capacity": ([sample_disk(10)], []),
+    "buffer exceeds its capacity": ([sample_disk(11)], ["capacity_exceeded"]),
+    "full pool has an alarm": (fill_pool("pool pool-0 has no scratch tape for new files"), []),
+    "full pool has no alarm": (fill_pool("the node is down"), ["wrong_alarms"]),
+    "refusal with one node that has space": (sample_gateways(9, 1, [0, 0, 1e9]), []),
+    "refusal with two nodes that have space": (sample_gateways(9, 1, [0, 1e9, 1e9]), ["needless_refusal"]),
+    "client is refused with space": (
+        [put(9, 1, 507), *sample_gateways(9, 0, [1e9, 1e9])], ["needless_refusal"]),
+    "refusal with a full file system": ([*fill_disk(1, 8), *sample_gateways(9, 1, [1e9, 1e9])], []),
+    "refusal long after a full file system": (
+        [*fill_disk(1, 2), *sample_gateways(9, 1, [1e9, 1e9])], ["needless_refusal"]),
 }
 
 

@@ -83,13 +83,16 @@ class Workload:
     write_once_indexes: "itertools.count[int]" = dataclasses.field(default_factory=itertools.count)
     # A delayed duplicate of these requests can pin files after their release, so the end of the run deletes them.
     repeated_stage_ids: list[str] = dataclasses.field(default_factory=list)
+    # Each runs in its own thread, and returns after `stop_event` is set.
+    other_clients: list[Callable[[], None]] = dataclasses.field(default_factory=list)
 
     def run(self, client_count: int, supervise: Callable[[], object]) -> None:
         """Runs the clients until `supervise` returns, and then until they have resolved their operations."""
         users = [*(SimulatedUser(self, str(index)) for index in range(client_count)),
                  *(RacingUser(self, f"racing {index}") for index in range(RACING_USER_COUNT))]
-        with concurrent.futures.ThreadPoolExecutor(len(users)) as pool:
-            futures = [pool.submit(user.run) for user in users]
+        clients = [*(user.run for user in users), *self.other_clients]
+        with concurrent.futures.ThreadPoolExecutor(len(clients)) as pool:
+            futures = [pool.submit(client) for client in clients]
             try:
                 supervise()
             finally:
