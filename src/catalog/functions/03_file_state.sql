@@ -170,10 +170,12 @@ BEGIN
   PERFORM reconcile_locked_files(lock_files(file_ids));
 END $$;
 
+-- A job that replaces a copy is a repack job even if the file lacks another copy: only those get a full pool's reserve.
 CREATE FUNCTION queue_archive_jobs(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO archive_jobs (file_id, copy_number, pool_id, size, dataset_id, created_at_s, is_repack)
-  SELECT file_id, copy_number, pool_id, size, dataset_id, get_time(), is_archived
+  SELECT file_id, copy_number, pool_id, size, dataset_id, get_time(),
+         is_archived OR (SELECT count(*) > 0 FROM segments WHERE file_id = file_states.file_id AND copy_number = copies.copy_number)
   FROM file_states, unnest(pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
   WHERE file_id = ANY (file_ids) AND copy_number <> ALL (current_copy_numbers)
   ON CONFLICT DO NOTHING;

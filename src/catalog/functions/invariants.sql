@@ -29,8 +29,8 @@ WHERE NOT EXISTS (SELECT FROM files WHERE file_id = dependents.file_id)
 UNION ALL
 SELECT 'missing_tape_copy', required.file_id::text, format('copy %s of %s is neither in its pool nor queued', required.copy_number, get_path(required.file_id))
 FROM required_copies required LEFT JOIN segments USING (file_id, copy_number) LEFT JOIN tapes USING (tape_id)
-     LEFT JOIN archive_jobs job USING (file_id, copy_number)
-WHERE CASE WHEN tapes.pool_id IS DISTINCT FROM required.pool_id AND (is_archived OR job.file_id IS NULL)
+     LEFT JOIN archive_jobs job USING (file_id, copy_number) LEFT JOIN recall_jobs recall USING (file_id)
+WHERE CASE WHEN coalesce(tapes.pool_id <> required.pool_id, job.file_id IS NULL AND recall.file_id IS NULL)
            THEN get_path(required.file_id) IS NOT NULL END
 UNION ALL
 SELECT 'lost_file', file_id::text, get_path(file_id) || ' has no replica and no healthy tape copy' FROM files_without_replica

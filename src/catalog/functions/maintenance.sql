@@ -106,6 +106,24 @@ BEGIN
   RETURN count_items(0);
 END $$;
 
+-- Precondition: the files are locked and have their jobs. A lost segment is normally kept until it is replaced, as a last
+-- resort for reads. A pool with no scratch tape may have no space for that, so there it is dropped to free its tape,
+-- unless it is the file's last source.
+CREATE FUNCTION drop_lost_segments(tape tapes, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE dropped record;
+BEGIN
+  IF tape.intact_length IS NULL OR tape.is_disabled THEN RETURN; END IF;
+  IF EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND is_scratch AND NOT is_disabled) THEN RETURN; END IF;
+  WITH removed AS (
+    DELETE FROM segments
+    WHERE file_id = ANY (file_ids) AND tape_id + 0 = tape.tape_id AND position + length > tape.intact_length
+          AND (SELECT is_on_disk OR healthy_copy_count > 0 FROM file_states WHERE file_id = segments.file_id)
+    RETURNING file_id, tape_id)
+  SELECT array_agg(file_id) file_ids, array_agg(tape_id) tape_ids,
+         array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO dropped FROM removed;
+  PERFORM reconcile_locked_files(dropped.file_ids), record_dead_segments(dropped.tape_ids, dropped.sizes, get_time());
+END $$;
+
 CREATE FUNCTION sweep_repacks(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit int := request->>'limit';
@@ -122,6 +140,7 @@ BEGIN
   FROM (SELECT * FROM segments WHERE tape_id = sweep.tape_id AND position >= sweep.start_position AND (is_repacking OR is_damaged)
         ORDER BY position LIMIT row_limit) listed;
   PERFORM reconcile_files(page.file_ids);
+  PERFORM drop_lost_segments((SELECT tapes FROM tapes WHERE tape_id = sweep.tape_id), page.file_ids);
   -- The cursor is locked last, like everywhere else. If it was restarted meanwhile, it stays as it is.
   PERFORM FROM repack_cursors WHERE tape_id = sweep.tape_id AND repack_cursors = sweep FOR UPDATE;
   IF NOT FOUND THEN

@@ -1,0 +1,60 @@
+"""Repair and repack in a pool that has no space but its reserve."""
+
+
+def get_tape(catalog, tape_id):
+    return catalog.require("list_tapes", library="", tape_id=tape_id, limit=1)[0]
+
+
+def report_loss(catalog, tape_id):
+    catalog.require("report_tape_loss", tape_id=tape_id, generation=1, intact_length=0)
+
+
+def list_copy_tapes(catalog, path):
+    return [copy["tape"] for copy in catalog.look_up(path)["tape_copies"]]
+
+
+def archive_files(catalog, tape_pairs):
+    file_ids = []
+    for index, tape_ids in enumerate(tape_pairs):
+        file_ids.append(catalog.put(f"/{index}"))
+        catalog.archive(tape_ids)
+    catalog.evict_all()
+    return file_ids
+
+
+def test_rewrite_of_a_file_that_lacks_its_other_copy_is_a_repack_job(catalog):
+    catalog.put("/a")
+    catalog.archive([1])
+    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.maintain()
+    catalog.archive([2], is_repack=True)
+    assert list_copy_tapes(catalog, "/a") == ["L0-000002"]
+
+
+def test_lost_tape_takes_its_own_copies_if_the_pool_has_no_scratch_tape(catalog):
+    file_ids = archive_files(catalog, [(1, 4), (2, 5), (3, 6)])
+    report_loss(catalog, 1)
+    catalog.maintain()
+    assert get_tape(catalog, 1)["is_scratch"] and list_copy_tapes(catalog, "/0") == ["L1-000001"]
+    assert catalog.require("check_invariants")["violations"] is None
+
+    catalog.publish(file_ids[0])
+    assert catalog.evict_all() == ["repack"]
+    catalog.archive([1], is_repack=True)
+    assert list_copy_tapes(catalog, "/0") == ["L0-000001", "L1-000001"]
+
+
+def test_lost_copy_stays_while_the_pool_has_a_scratch_tape(catalog):
+    archive_files(catalog, [(1, 4), (2, 5)])
+    report_loss(catalog, 1)
+    catalog.maintain()
+    assert list_copy_tapes(catalog, "/0") == ["L0-000001", "L1-000001"]
+
+
+def test_lost_copy_stays_if_it_is_the_last_source_of_its_file(catalog):
+    archive_files(catalog, [(1, 4), (2, 5), (3, 6)])
+    report_loss(catalog, 1)
+    report_loss(catalog, 4)
+    catalog.maintain()
+    assert list_copy_tapes(catalog, "/0") == ["L0-000001", "L1-000001"]
+    catalog.delete("/0")
