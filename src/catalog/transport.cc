@@ -15,16 +15,6 @@ constexpr double kMaxRetryDelayS = 0.1;
 // idempotency keys, must not advance while clients cannot commit.
 constexpr double kUnreplicatedWindowS = 1;
 
-// The transaction id is not recorded as seen, because the next primary may not have it (R7).
-Result<json::array> execute_unreplicated(Connection& connection, const std::string& function,
-                                         const std::string& requests, const AbandonCheck& should_abandon) {
-  const std::string text = FTA_TRY(connection.execute_sql("SELECT fta.execute_unreplicated($1, $2)",
-                                                          {function.c_str(), requests.c_str()}, should_abandon));
-  json::array responses = std::move(FTA_TRY(parse_json(text)).as_array());
-  responses.erase(responses.begin());
-  return responses;
-}
-
 Lane get_connection_group(Lane lane) {
   return lane == Lane::control || lane == Lane::unreplicated ? lane : Lane::single;
 }
@@ -93,9 +83,7 @@ Result<json::array> Transport::attempt_batch(const std::string& function, Lane l
     return is_shut_down_ || pooled.member_index != primary_index_ || get_monotonic_s() > deadline_s;
   };
   const bool is_replicated = lane != Lane::unreplicated || get_monotonic_s() > replicated_at_s_ + kUnreplicatedWindowS;
-  Result<json::array> responses = is_replicated
-                                      ? execute_batch(*pooled.connection, function, requests, should_abandon)
-                                      : execute_unreplicated(*pooled.connection, function, requests, should_abandon);
+  Result<json::array> responses = execute_batch(*pooled.connection, function, requests, is_replicated, should_abandon);
   if (!pooled.connection->is_reusable()) {
     // The member's other connections are suspect too. New ones look for the primary, starting with the next member.
     const std::lock_guard lock(mutex_);
@@ -114,21 +102,25 @@ Result<json::array> Transport::attempt_batch(const std::string& function, Lane l
 }
 
 Result<json::array> Transport::execute_batch(Connection& connection, const std::string& function,
-                                             const std::string& requests, const AbandonCheck& should_abandon) {
-  const std::string text = FTA_TRY(
-      connection.execute_sql("SELECT fta.execute_batch($1, $2, $3)",
-                             {function.c_str(), requests.c_str(), members_.size() > 1 ? "t" : "f"}, should_abandon));
-  if (config_.settings.backup_nodes > 0 && options_.waits_for_backup) {
+                                             const std::string& requests, bool is_replicated,
+                                             const AbandonCheck& should_abandon) {
+  const char* has_standby = members_.size() > 1 ? "t" : "f";
+  const std::string text =
+      FTA_TRY(is_replicated ? connection.execute_sql("SELECT fta.execute_batch($1, $2, $3)",
+                                                     {function.c_str(), requests.c_str(), has_standby}, should_abandon)
+                            : connection.execute_sql("SELECT fta.execute_unreplicated($1, $2)",
+                                                     {function.c_str(), requests.c_str()}, should_abandon));
+  if (is_replicated && config_.settings.backup_nodes > 0 && options_.waits_for_backup) {
     const char* needs_backup = config_.settings.backup_is_synchronous ? "t" : "f";
-    FTA_TRY(connection
-                .execute_sql("SELECT fta.wait_for_backup($1, $2)", {needs_backup, members_.size() > 1 ? "t" : "f"},
-                             should_abandon)
+    FTA_TRY(connection.execute_sql("SELECT fta.wait_for_backup($1, $2)", {needs_backup, has_standby}, should_abandon)
                 .and_then([](const std::string& outcome) { return parse_json(outcome); })
                 .and_then(unwrap_response));
   }
   json::array responses = std::move(FTA_TRY(parse_json(text)).as_array());
-  advance_position({.transaction_id = responses.front().as_int64()});
-  replicated_at_s_ = get_monotonic_s();
+  if (is_replicated) {  // The next primary may not have an unreplicated transaction (R7).
+    advance_position({.transaction_id = responses.front().as_int64()});
+    replicated_at_s_ = get_monotonic_s();
+  }
   responses.erase(responses.begin());
   return responses;
 }
@@ -219,7 +211,7 @@ Status Transport::check_member(Connection& connection, double deadline_s, size_t
   const json::array requests{json::object{
       {"cluster_id", config_.cluster_id}, {"node_name", options_.node_name}, {"position", to_json(get_position())}}};
   deadline_s = std::min(deadline_s, get_monotonic_s() + probe_timeout_s_);
-  json::array responses = FTA_TRY(execute_batch(connection, "check_catalog", json::serialize(requests),
+  json::array responses = FTA_TRY(execute_batch(connection, "check_catalog", json::serialize(requests), true,
                                                 [&] { return is_shut_down_ || get_monotonic_s() > deadline_s; }));
   FTA_TRY(unwrap_response(std::move(responses.front())));
   is_migrated_ = true;

@@ -43,7 +43,7 @@ class Transport {
   Result<json::array> attempt_batch(const std::string& function, Lane lane, const std::string& requests,
                                     double deadline_s);
   Result<json::array> execute_batch(Connection& connection, const std::string& function, const std::string& requests,
-                                    const AbandonCheck& should_abandon);
+                                    bool is_replicated, const AbandonCheck& should_abandon);
   Result<PooledConnection> acquire_connection(Lane lane, double deadline_s);
   void release_connection(Lane lane, PooledConnection pooled);
   Result<PooledConnection> open_connection(double deadline_s);
