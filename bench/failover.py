@@ -147,9 +147,11 @@ def measure_buffer_node(trial: Trial) -> Figures:
             "load_error_count": load.error_count + backlog["error_count"]}
 
 
-def measure_catalog_primary(trial: Trial) -> Figures:
+def measure_catalog_member(trial: Trial, is_primary: bool) -> Figures:
+    """Fails the primary, or else the synchronous standby."""
     with trial.apply_load(12) as load:
-        name = trial.get_leader("catalog")["name"]
+        name = (trial.get_leader("catalog")["name"] if is_primary
+                else trial.query("SHOW synchronous_standby_names").strip('"'))
         mount_count = wait_until(lambda: trial.query("SELECT count(*) FROM mounts"))
         trial.fail_node(name)
     logs = "".join(path.read_text() for path in trial.directory.glob("logs/tape*.log"))
@@ -160,7 +162,8 @@ def measure_catalog_primary(trial: Trial) -> Figures:
 
 SCENARIOS: dict[str, Callable[[Trial], Figures]] = {
     "scheduler": measure_scheduler, "tape": measure_tape_server, "buffer": measure_buffer_node,
-    "primary": measure_catalog_primary}
+    "primary": lambda trial: measure_catalog_member(trial, True),
+    "standby": lambda trial: measure_catalog_member(trial, False)}
 
 
 def run_trial(bin_directory: pathlib.Path, scenario: str, fault: str) -> Figures:

@@ -58,7 +58,7 @@ which etcd neither accepts nor refuses, but blocks on.
 
 ## Result
 
-Longest wait of a continuous PUT (`bench/catalog_failover.py`, test build, eight trials each, no failed request). The
+Longest wait of a continuous PUT (a predecessor of `bench/failover.py`, test build, eight trials each, no failed request). The
 32-core machine had a load average of 100 to 145 from other work.
 
 | Fault | Median | Worst | Worst before the fixes above |
