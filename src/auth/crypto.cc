@@ -59,9 +59,14 @@ std::string generate_private_key() {
 
 Result<PublicKey> derive_public_key(const std::string& private_key) {
   const auto input = take_ownership(BIO_new_mem_buf(private_key.c_str(), -1), BIO_free);
-  const auto key = take_ownership(PEM_read_bio_PrivateKey(input.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
-  if (!key || EVP_PKEY_is_a(key.get(), "EC") != 1 || EVP_PKEY_get_bits(key.get()) != 256) {
-    return make_error(ErrorCode::invalid_argument, "the signing key is not a P-256 private key in PEM format");
+  std::string passphrase;  // Without one, OpenSSL prompts on the terminal.
+  const auto key =
+      take_ownership(PEM_read_bio_PrivateKey(input.get(), nullptr, nullptr, passphrase.data()), EVP_PKEY_free);
+  std::array<char, 32> curve{};
+  if (!key || EVP_PKEY_get_group_name(key.get(), curve.data(), curve.size(), nullptr) != 1 ||
+      std::string_view(curve.data()) != SN_X9_62_prime256v1) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the signing key is not an unencrypted P-256 private key in PEM format");
   }
   return PublicKey{"ES256", format_pem(key.get(), false)};
 }

@@ -80,7 +80,12 @@ Result<PublicKey> Issuer::find_key(const std::string& key_id) {
       lock.lock();
       reload_time_s_ = get_monotonic_s();
       has_reload_failed_ = !keys;
-      if (keys) keys_ = std::move(*keys);
+      if (keys) {
+        keys_ = std::move(*keys);
+        keys_expiry_s_ = *reload_time_s_ + config_.key_lifetime_s;
+      } else if (*reload_time_s_ >= keys_expiry_s_) {
+        keys_.clear();
+      }
     }
   }
   if (const auto found = keys_.find(key_id); found != keys_.end()) return found->second;

@@ -17,7 +17,8 @@ struct IssuerConfig {
   std::string base_directory = "/";
   bool allow_admin = false;
   double key_refresh_s = 300;
-  FTA_FIELDS(IssuerConfig, issuer, audiences, jwks, ca_file, base_directory, allow_admin, key_refresh_s)
+  double key_lifetime_s = 2 * 86400;  // The WLCG profile's recommendation.
+  FTA_FIELDS(IssuerConfig, issuer, audiences, jwks, ca_file, base_directory, allow_admin, key_refresh_s, key_lifetime_s)
 };
 
 Result<std::vector<IssuerConfig>> load_issuer_configs(const std::string& path);
@@ -30,7 +31,7 @@ class Issuer {
   const IssuerConfig& get_config() const { return config_; }
 
   // Reloads the key set every key_refresh_s, and sooner (at a limited rate) for an unknown `key_id`. The previous keys
-  // stay in use while reloading fails.
+  // stay in use while reloading fails, for key_lifetime_s.
   Result<PublicKey> find_key(const std::string& key_id);
 
  private:
@@ -41,6 +42,7 @@ class Issuer {
   std::mutex reload_mutex_;  // Acquired before mutex_.
   std::mutex mutex_;
   Keys keys_;
+  double keys_expiry_s_ = 0;
   bool has_reload_failed_ = false;
   std::optional<double> reload_time_s_;
 };

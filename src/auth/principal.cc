@@ -33,7 +33,8 @@ Result<std::string> resolve_scope_path(std::string_view encoded_path, std::strin
 
 bool Principal::has_permission(Permission permission, std::string_view path) const {
   return permission == Permission::authenticated || std::ranges::any_of(grants, [&](const Grant& grant) {
-           return grant.permission == permission && is_within_directory(path, grant.directory);
+           return grant.permission == permission && is_within_directory(path, grant.directory) &&
+                  !(grant.is_content_only && path == grant.directory);
          });
 }
 
@@ -67,7 +68,10 @@ Result<std::vector<Grant>> parse_scopes(std::string_view scopes, std::string_vie
       return make_error(ErrorCode::invalid_argument, "scope '{}' needs a valid path: {}", scope,
                         directory.error().message);
     }
-    for (const Permission permission : *permissions) grants.push_back({permission, *directory});
+    const bool has_trailing_slash = scope.ends_with('/') && *directory != "/";
+    for (const Permission permission : *permissions) {
+      grants.push_back({permission, *directory, has_trailing_slash && permission != stat && permission != poll});
+    }
   }
   return grants;
 }

@@ -24,7 +24,8 @@ BOOST_DEFINE_ENUM_CLASS(Permission, read, create, modify, stage, poll, stat, adm
 
 struct Grant {
   Permission permission = Permission::authenticated;
-  std::string directory = "/";  // Canonical.
+  std::string directory = "/";   // Canonical.
+  bool is_content_only = false;  // It does not cover `directory` itself, which could be a file.
 };
 
 struct Principal {
@@ -37,7 +38,7 @@ struct Principal {
   bool has_permission_anywhere(Permission permission) const;
   // True if `permission` is granted on `directory` or on a path below it, as needed to create or stat an ancestor.
   bool has_permission_at_or_below(Permission permission, std::string_view directory) const;
-  // Like allows, but returns permission_denied.
+  // Like has_permission, but returns permission_denied.
   Status require_permission(Permission permission, std::string_view path = "/") const;
 };
 

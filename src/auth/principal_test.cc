@@ -31,7 +31,7 @@ TEST(PrincipalTest, EachScopeGrantsExactlyItsPermissions) {
 }
 
 TEST(PrincipalTest, ScopesCoverWholeComponentsBelowTheBaseDirectory) {
-  const Principal principal = create_principal("storage.read:/a%20b/", "/vo");
+  const Principal principal = create_principal("storage.read:/a%20b", "/vo");
   EXPECT_TRUE(principal.has_permission(Permission::read, "/vo/a b"));
   EXPECT_TRUE(principal.has_permission(Permission::read, "/vo/a b/c"));
   for (const char* path : {"/vo/a bc", "/vo", "/a b", "/"})
@@ -40,6 +40,19 @@ TEST(PrincipalTest, ScopesCoverWholeComponentsBelowTheBaseDirectory) {
   EXPECT_FALSE(principal.has_permission_at_or_below(Permission::read, "/vo/a"));
   EXPECT_TRUE(principal.has_permission_anywhere(Permission::read));
   EXPECT_FALSE(principal.has_permission_anywhere(Permission::create));
+}
+
+TEST(PrincipalTest, ATrailingSlashExcludesAFileOfThatName) {
+  for (const auto& [scopes, directory] :
+       {std::pair("storage.modify:/a/ storage.read:/a/", "/vo/a"), {"storage.modify:/ storage.read:/", "/vo"}}) {
+    const Principal principal = create_principal(scopes, "/vo");
+    for (const Permission permission : {Permission::read, Permission::create, Permission::modify}) {
+      EXPECT_FALSE(principal.has_permission(permission, directory)) << scopes;
+      EXPECT_TRUE(principal.has_permission(permission, std::string(directory) + "/file"));
+    }
+    EXPECT_TRUE(principal.has_permission(Permission::stat, directory));
+    EXPECT_TRUE(principal.has_permission_at_or_below(Permission::create, directory));
+  }
 }
 
 TEST(PrincipalTest, AStorageScopeNeedsAValidPath) {

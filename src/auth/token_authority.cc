@@ -62,6 +62,12 @@ bool has_audience(const json::value& claim, const std::vector<std::string>& audi
   return claim.is_array() ? std::ranges::any_of(claim.get_array(), is_accepted) : is_accepted(claim);
 }
 
+// Another major version can have claims that restrict the token. The tokens of RFC 9068 have no version.
+bool has_supported_version(const json::value& claims) {
+  const json::value* version = claims.is_object() ? claims.get_object().if_contains("wlcg.ver") : nullptr;
+  return version == nullptr || (version->is_string() && version->get_string().starts_with("1."));
+}
+
 // "#" separates an outside issuer from its subject, so the cluster's own subjects cannot contain it.
 Status check_subject(std::string_view subject, bool is_own_issuer) {
   if (subject.empty() || subject.size() > kMaxSubjectBytes || !is_printable_text(subject) ||
@@ -163,8 +169,10 @@ class JwtAuthority final : public TokenAuthority {
     const size_t claims_offset = token.find('.') + 1;
     const size_t signature_offset = token.rfind('.') + 1;
     const auto header = FTA_TRY(parse_segment<JwtHeader>(token.substr(0, claims_offset - 1)));
-    const auto claims =
-        FTA_TRY(parse_segment<JwtClaims>(token.substr(claims_offset, signature_offset - claims_offset - 1)));
+    const std::string payload = token.substr(claims_offset, signature_offset - claims_offset - 1);
+    const auto claims = FTA_TRY(parse_segment<JwtClaims>(payload));
+    if (!has_supported_version(FTA_TRY(parse_segment<json::value>(payload))))
+      return reject_token("wlcg.ver must be 1.MINOR");
     if (!header.crit.is_null()) return reject_token("unsupported critical header");
 
     const bool is_own_issuer = claims.iss == own_issuer_.issuer;
@@ -219,7 +227,8 @@ Result<std::shared_ptr<const Principal>> TokenAuthority::authenticate_bearer(std
   if (authorization.size() <= kScheme.size() || strncasecmp(authorization.data(), "Bearer ", kScheme.size()) != 0) {
     return make_error(ErrorCode::unauthenticated, "the request needs the header 'Authorization: Bearer TOKEN'");
   }
-  return verify_token(authorization.substr(kScheme.size()));
+  return verify_token(
+      authorization.substr(std::min(authorization.find_first_not_of(' ', kScheme.size()), authorization.size())));
 }
 
 }  // namespace fta::auth

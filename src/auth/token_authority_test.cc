@@ -109,6 +109,8 @@ TEST_F(TokenTest, AnotherNodeVerifiesOwnTokens) {
   const auto principal = TokenAuthority::load(config).value()->authenticate_bearer("bearer " + token).value();
   EXPECT_EQ(principal->subject, "node:a");
   EXPECT_TRUE(principal->has_permission(Permission::internal));
+  EXPECT_TRUE(authority->authenticate_bearer("Bearer   " + token));
+  EXPECT_FALSE(authority->authenticate_bearer("Bearer  "));
   EXPECT_FALSE(authority->authenticate_bearer("Basic " + token));
   EXPECT_FALSE(authority->authenticate_bearer(""));
 }
@@ -157,12 +159,16 @@ TEST_F(TokenTest, RejectsInvalidClaims) {
       {"iss", json::string("https://" + config.cluster_id + ".fta.invalid"), "wrong signature"},
       {"sub", "a\nb", "subject"},
       {"scope", "storage.read", "valid path"},
+      {"wlcg.ver", "2.0", "wlcg.ver"},
+      {"wlcg.ver", "10.0", "wlcg.ver"},
+      {"wlcg.ver", 1, "wlcg.ver"},
   };
   for (const auto& [name, value, cause] : cases) {
     json::object overrides;
     overrides[name] = value;
     EXPECT_THAT(get_rejection(create_outside_token(overrides)), HasSubstr(cause));
   }
+  EXPECT_EQ(get_rejection(create_outside_token({{"wlcg.ver", "1.12"}})), "accepted");
 }
 
 TEST_F(TokenTest, RejectsMalformedAndWronglySignedTokens) {
@@ -203,6 +209,24 @@ TEST_F(TokenTest, FollowsKeyRotation) {
   EXPECT_EQ(get_rejection(new_token), "accepted");
   ASSERT_TRUE(remove_file(get_path("jwks.json")));
   EXPECT_EQ(get_rejection(new_token), "accepted");
+}
+
+TEST_F(TokenTest, KeysExpireWhileReloadingFails) {
+  load_authority({{"key_refresh_s", 0}, {"key_lifetime_s", 0}});
+  const std::string token = create_outside_token();
+  EXPECT_EQ(get_rejection(token), "accepted");
+  ASSERT_TRUE(remove_file(get_path("jwks.json")));
+  const auto principal = authority->verify_token(token);
+  ASSERT_FALSE(principal);
+  EXPECT_EQ(principal.error().code, ErrorCode::unavailable);
+}
+
+TEST_F(TokenTest, SigningKeyMustBeAnUnencryptedP256Key) {
+  for (const auto& [options, is_valid] :
+       {std::pair("P-256", true), {"secp256k1", false}, {"P-256 -aes256 -pass pass:word", false}}) {
+    run_openssl(fmt::format("genpkey -algorithm EC -out signing_key.pem -pkeyopt ec_paramgen_curve:{}", options));
+    EXPECT_EQ(TokenAuthority::load(config).has_value(), is_valid) << options;
+  }
 }
 
 TEST_F(TokenTest, DownloadsKeysOnlyFromATrustedServer) {

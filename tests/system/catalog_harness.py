@@ -2,7 +2,10 @@
 
 import contextlib
 import itertools
+import json
+import os
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -36,6 +39,30 @@ class Catalog(harness.Cluster):
         primary = self.wait_for_leader("catalog")
         synchronous = self.query_catalog("SHOW synchronous_standby_names")[0][0].strip('"')
         return primary, synchronous, next(name for name in MEMBERS if name not in (primary, synchronous))
+
+    def make_synchronous_standby(self, name):
+        """Restarts the other standby, and returns its name."""
+        self.wait_until_redundant()
+        other, = set(MEMBERS) - {name, self.wait_for_leader("catalog")}
+        self.kill(other)
+        wait_until(lambda: self.query_catalog("SHOW synchronous_standby_names") == [(f'"{name}"',)])
+        self.start(other)
+        self.wait_until_redundant()
+        return other
+
+    def query_as_superuser(self, sql, name=None):
+        password = json.loads((self.directory / "secrets/secrets.json").read_text())["superuser_password"]
+        with contextlib.closing(self.connect_to_catalog(name, user="postgres", password=password)) as connection:
+            connection.cursor().execute(sql)
+
+    def wait_for_replay(self, standby):
+        (lsn,), = self.query_catalog("SELECT pg_current_wal_flush_lsn()")
+        wait_until(lambda: self.query_catalog("SELECT pg_last_wal_replay_lsn() >= %s", lsn, name=standby)[0][0])
+
+    def write_checkpoints(self, standby):
+        self.query_as_superuser("CHECKPOINT")
+        self.wait_for_replay(standby)
+        self.query_as_superuser("CHECKPOINT", standby)
 
     def try_insert(self, name=None):
         row_id = next(self.next_ids)
@@ -138,6 +165,26 @@ def list_pids(cluster, name, title):
     for _ in range(3):
         pids |= {pid for pid, parent_pid, _ in rows if parent_pid in pids}
     return [int(pid) for pid, _, command in rows if pid in pids and title in command]
+
+
+def signal_processes(catalog, names, title, signal_number):
+    pids = [pid for name in names for pid in wait_until(lambda: list_pids(catalog, name, title), description=title)]
+    for pid in pids:
+        os.kill(pid, signal_number)
+    return pids
+
+
+@contextlib.contextmanager
+def pause_replication(cluster):
+    """Stops the WAL receivers of both standbys, so that the primary runs and no commit is confirmed."""
+    catalog = Catalog(cluster.directory)
+    catalog.wait_until_redundant()
+    pids = signal_processes(catalog, set(MEMBERS) - {catalog.wait_for_leader("catalog")}, "walreceiver", signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def run_with_patroni_etcd_client(catalog, source):

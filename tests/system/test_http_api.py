@@ -2,11 +2,13 @@
 
 import base64
 import concurrent.futures
+import contextlib
 import email
 import http.client
 import json
 import os
 import socket
+import time
 import urllib.parse
 import xml.etree.ElementTree as ElementTree
 import zlib
@@ -14,6 +16,7 @@ import zlib
 import pytest
 import requests
 
+from catalog_harness import pause_replication
 from harness import check_problem, get_json, wait_until
 
 MIB = 1 << 20
@@ -206,7 +209,8 @@ def test_put_without_a_second_node_is_507(cluster):
     wait_until(is_refused_for_placement)
 
 
-def test_put_is_accepted_as_soon_as_a_second_node_is_healthy(cluster):
+@pytest.mark.parametrize("catalog_outage_s", [0, 5])
+def test_put_is_accepted_as_soon_as_a_second_node_is_healthy(cluster, catalog_outage_s):
     cluster.kill("buffer-1", "buffer-2")
     wait_until(lambda: cluster.query_catalog("SELECT count(*) FROM nodes WHERE role = 'buffer' AND is_alive") == [(1,)])
     cluster.kill("buffer-0")  # Its next list of nodes is then certain to lack the others.
@@ -216,7 +220,11 @@ def test_put_is_accepted_as_soon_as_a_second_node_is_healthy(cluster):
         point.wait_until_reached()
         cluster.start("buffer-1")
         cluster.wait_until_healthy("buffer-1")
-        cluster.write_file("/file", b"content", endpoint=0)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            with pause_replication(cluster) if catalog_outage_s else contextlib.nullcontext():
+                upload = executor.submit(cluster.write_file, "/file", b"content", endpoint=0)
+                time.sleep(catalog_outage_s)
+            upload.result()
 
 
 @pytest.mark.settings(catalog_members=1, catalog_wait_s=2)
@@ -424,6 +432,14 @@ def test_scope_covers_its_methods_and_whole_components(shared_cluster, directory
             assert response.ok if method in expected_methods else response.status_code == 403, (method, parent)
     check_problem(shared_cluster.request("PROPFIND", directory, headers={"Depth": "1"}, token=token), 403)
     assert shared_cluster.request("HEAD", directory, token=token).ok == bool(allowed_methods)
+
+
+def test_scope_with_a_trailing_slash_creates_a_directory_but_no_file(shared_cluster, directory):
+    token = shared_cluster.create_token("user", f"storage.create:{directory}/")
+    check_problem(shared_cluster.put(directory, b"x", token=token), 403)
+    assert shared_cluster.request("MKCOL", directory, token=token).status_code == 201
+    shared_cluster.write_file(f"{directory}/file", b"x", token=token)
+    assert "/file" in shared_cluster.request("PROPFIND", directory, headers={"Depth": "1"}, token=token).text
 
 
 def test_every_request_needs_a_valid_token(shared_cluster):
