@@ -47,6 +47,12 @@ See [dependency-review.md](dependency-review.md). Tests are in `tests/system/tes
 | Any member that cannot start blocks the election after a restart | Its position needed a running server | It reports the end of its WAL files | `test_member_that_cannot_start_*` |
 | With one member down and one being cloned, a restart of the primary's Patroni stops the catalog | Only the synchronous standby could lead without a comparison | So can the last primary | `test_last_primary_leads_again_with_one_member_down_and_one_not_caught_up` |
 | A backward clock step deposes the primary | Patroni times its loop and its lease renewals by the wall clock | It gets a monotonic clock | `test_backward_clock_step_causes_no_failover` |
+| A member that has lost a `pg_xact` segment or a table file is promoted, and acknowledged rows are missing | WAL replay creates the file again, with zeros | The supervisor checks the file list before the start. Other damage stays a limit | `test_member_that_has_lost_a_file_is_rebuilt_before_it_leads`, `data_files_test.cc` |
+| `storage.create:/a/` creates a file `/a` | Normalization dropped the slash, which the WLCG profile makes significant | Such a scope allows only stat and directory creation on its own path | `PrincipalTest.ATrailingSlashExcludesAFileOfThatName` |
+| A token with `wlcg.ver` 2.0 is accepted | The claim was not read | Only the major version 1 passes | `TokenTest.RejectsInvalidClaims` |
+| A withdrawn key works for as long as its issuer is unreachable | The keys never expired | `key_lifetime_s`, two days | `TokenTest.KeysExpireWhileReloadingFails` |
+| An encrypted signing key makes a node prompt for a passphrase, and a secp256k1 key signs tokens as ES256 | OpenSSL's default callback; only the key's length was checked | An empty passphrase, and a check of the curve | `TokenTest.SigningKeyMustBeAnUnencryptedP256Key` |
+| Two spaces after `Bearer` give 401 | One was assumed | They are skipped | `TokenTest.AnotherNodeVerifiesOwnTokens` |
 
 ## Found on separate machines
 
@@ -70,7 +76,7 @@ See [fault-campaign-machines.md](fault-campaign-machines.md).
 | A paused tape server's jobs wait 15.5 s, against 5 to 6 s after SIGKILL | The next write mount chose the same tape, and waited 11 s for a cartridge that the paused process held | Expiry makes the server's tapes unmountable for 4 s | `test_tape_of_an_expired_server_is_avoided_at_first`; `bench/failover.py` |
 | A bulk delete of two paths misses a file that a MOVE takes from one to the other, and reports both as not found (seed 230; 261 of 1,000 synchronized attempts) | It locked only the names that it found | It locks an absent name with a placeholder entry, at 90 us each. A final check of the absent names would not be linearizable, and the exclusive namespace lock would stop all uploads | `test_bulk_delete_finds_a_file_that_moves_between_its_paths`, `test_upload_waits_for_a_bulk_delete_that_found_its_path_absent` |
 | A delete that is purged while the primary's clock is an hour ahead is reclaimed an hour late, with no alarm (seed 241) | The tape's oldest delete lay in the future, so its age was zero | The leader lowers a tape's future times to the present, and a job of the future counts as old | `test_backward_clock_jump_does_not_postpone_the_reclaim_deadline`; every third seed of the checker |
-| A PUT during a failover right after `cluster up` gets 507 `too-few-nodes` (once, in the test suite under load) | The refresh of the stale node list timed out after 2 s, and the stale refusal was returned once the catalog was back | The refresh waits for `catalog_wait_s`, like every other call | `test_catalog_failover_expires_no_lease` in `tests/system`, by chance only |
+| A PUT during a failover right after `cluster up` gets 507 `too-few-nodes` (once, in the test suite under load) | The refresh of the stale node list timed out after 2 s, and the stale refusal was returned once the catalog was back | The refresh waits for `catalog_wait_s`, like every other call | `test_put_is_accepted_as_soon_as_a_second_node_is_healthy[5]` in `tests/system` |
 
 With that fix the worst of five pauses fell from 15.7 s to 4.3 s, and of five kills from 6.1 s to 4.2 s. The fix at first
 left out a mount that had not begun, although a server that is paused in the middle of the load holds the cartridge too.

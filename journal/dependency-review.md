@@ -28,6 +28,26 @@ the summary of the Tape REST API from which the product was built. Suspicions we
 - A directory that a crashed process created is not synced again, and a failed directory sync is repeated by the next
   caller. Both rely on a journalling file system, which commits in order and stops after a journal error.
 
+## Tokens
+
+`src/auth` was read against the WLCG Common JWT Profile 1.3, and libjwt's header and signing code. OpenSSL's behaviour
+was tried on 3.0.22. The product uses no macaroons. [defects.md](defects.md) lists five mismatches.
+
+| Subject | Found right |
+|---|---|
+| Signatures | The key fixes the algorithm, so `none` and HS256 fail. ES256 pads R and S to 32 bytes. `crit` is refused |
+| Keys | They come only from the configured source, by `kid`. The download verifies the host and follows no redirect |
+| Claims | `aud` is compared exactly, as a string or an array. `exp` has no grace period, and `nbf` has 60 s |
+| Scopes | Whole components below the base directory; a missing path rejects the token; `storage.stage` does not read; `storage.create` makes missing ancestors and replaces nothing |
+| libjwt | It only signs. Each call has its own object, and the caller frees the result |
+
+These differ from the profile on purpose:
+
+- A token without `wlcg.ver`, `iat` or `jti` is accepted, as are those of other OAuth issuers. The cluster's own tokens can lack `exp`.
+- The key set's URL is configured instead of discovered, and is reloaded every 5 minutes instead of every 1 to 6 hours.
+- `storage.create` renames directories within its paths too; the profile names only files.
+- A scope with a trailing slash cannot delete or rename that directory itself. The check precedes the lookup, so it cannot tell a directory from a file.
+
 ## Catalog members that do not start again
 
 Each campaign on new seeds had found another such state, and each fix recognized that one state: a timeout for an idle
@@ -66,7 +86,24 @@ A one-off script then stopped or killed two to four random processes in each rou
 on seven clusters for up to seven minutes. Four finished with every commit; commits resumed after at most 40 s. One showed a
 flaw in the new rule: a deposed primary whose Patroni hung kept writing WAL, which counted as progress. That is fixed, and has
 a test. The other two failed on the damage itself, a deleted `pg_xact`. The guess was that PostgreSQL would not start
-without it. It started, and once became the primary and could not be cloned. Such damage is still not detected.
+without it. It started, and once became the primary and could not be cloned.
+
+## Files that a member has lost
+
+WAL replay creates a missing `pg_xact` segment or table file again and fills it with zeros. A standby that had lost one
+caught up, became the synchronous standby and was promoted with no error, and lacked acknowledged rows: about 300 without
+`pg_xact/0000`, and a whole page without the table's file. The first test passed before the fix: the zeros also hid the
+superuser's password, so the member stalled and was cloned. Freezing the system tables first removed that accident.
+
+| Option | Verdict, by reading unless it was built |
+|---|---|
+| `pg_checksums` | Needs a clean shutdown. It sees no missing file, and `pg_xact` has no checksums |
+| `pg_basebackup --target=blackhole` or `amcheck` after the start | Reads the whole catalog before each election, and the replay has already replaced the file by valid zeros |
+| A recorded list of files and sizes | Would see truncation too. But vacuum and index rebuilds shorten and remove files on all members at once, so a power loss could leave three lists that are wrong |
+| Clone after every restart | Halves the redundancy for the length of a clone, and cannot help when all members restart |
+| Check, before the start, what must exist: `pg_xact` up to the checkpoint's next id, and the files of a table that has a visibility map | Chosen. It needs no state and reads no content. A failure takes the existing path of a member that cannot start |
+
+`docs/catalog-cluster.md` lists the damage that remains undetected.
 
 ## Waiting for all three
 
@@ -76,7 +113,23 @@ names the last member known to have every commit.
 
 It is needed if a supervisor restarts while another member is down, even if the third was the primary throughout. That
 member cannot tell this from a partition in which the other two elected a primary and committed, after which one
-returned with an old disk. It also remains if an absent member was promoted and nobody followed it, because PostgreSQL
+returned with an old disk. `test_primary_that_missed_a_failover_does_not_lead_with_a_restarted_standby` builds that
+history, in which resuming would lose 20 commits.
+
+One trial of each case, with the third member killed and with it paused, watched for 60 s:
+
+| Restarted | Longest time without a commit |
+|---|---|
+| The primary's Patroni | 1.0 and 2.2 s |
+| The standby's PostgreSQL | 1.6 and 3.3 s |
+| The standby's etcd, and with it the standby's other programs | 8.5 and 12.4 s |
+| The supervisor of the primary, or of the standby | All 60 s; the first commit came 1.3 to 2.1 s after the third member's return |
+
+Two ways around it were rejected. Trusting the restarted disk breaks R8. The two running members could instead agree to
+exclude the third from elections until they readmit it. That is a membership protocol beside Patroni's, and it moves the
+outage to a partition that passes from the third member to the primary.
+
+The wait also remains if an absent member was promoted and nobody followed it, because PostgreSQL
 would reuse its timeline id. A placeholder history file could skip the id; that was not built.
 
 ## etcd's memory

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "catalog/connection.h"
+#include "cluster/data_files.h"
 #include "cluster/process.h"
 #include "cluster/wal_directory.h"
 #include "common/clock.h"
@@ -227,6 +228,10 @@ Status Postgresql::start() {
   const std::string data_path = directory_.get_path(kDataDirectory);
   if (::chmod(data_path.c_str(), 0700) != 0) return make_system_error("chmod", data_path);
   FTA_TRY(directory_.remove(make_data_path("postmaster.pid")));
+  if (!needs_more_wal()) {  // An unfinished copy gets its missing files from the WAL.
+    const std::string next_id = FTA_TRY(read_control_value("Latest checkpoint's NextXID"));  // EPOCH:ID
+    FTA_TRY(check_data_files(data_path, std::atoll(next_id.substr(next_id.find(':') + 1).c_str())));
+  }
   FTA_TRY(remove_unreached_timelines(directory_.get_path(make_data_path("pg_wal"))));
   FTA_TRY(write_standby_configuration());
   pid_ = FTA_TRY(start_child({get_program("postgres"), "-D", data_path}));

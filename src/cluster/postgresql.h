@@ -44,6 +44,7 @@ class Postgresql {
 
   // Starts the server as a standby with no upstream, unless it has no usable data. A crashed primary thus recovers
   // without writing WAL, which on an old disk would fork its timeline. No process of the previous server may be left.
+  // Fails, and starts nothing, if check_data_files does.
   Status start();
   // Returns when Patroni can take over: the server accepts connections, or is stopped because it needs more WAL.
   // `check_progress` is called during a long crash recovery, and its error ends the wait.

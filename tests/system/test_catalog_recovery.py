@@ -1,7 +1,5 @@
 """R8 for catalog members: old and empty disks, failover, and restarts of the whole catalog."""
 
-import contextlib
-import json
 import os
 import pathlib
 import random
@@ -15,7 +13,7 @@ import psycopg2
 import pytest
 
 import harness
-from catalog_harness import MEMBERS, OBSERVATION_S, Catalog, list_pids, run_with_patroni_etcd_client
+from catalog_harness import MEMBERS, OBSERVATION_S, Catalog, list_pids, pause_replication, run_with_patroni_etcd_client
 from harness import wait_until
 
 
@@ -65,6 +63,24 @@ def test_synchronous_standby_with_an_old_disk_does_not_replace_the_primary(catal
     catalog.check_recovery()
 
 
+def test_primary_that_missed_a_failover_does_not_lead_with_a_restarted_standby(catalog):
+    """These two see the same as after a standby's restart with the third member down, which must therefore wait too."""
+    catalog.age_disks("old")
+    primary = catalog.wait_for_leader("catalog")
+    catalog.pause(primary)
+    absent = catalog.wait_for_leader("catalog", excluded_name=primary)
+    catalog.insert_rows(20, absent)
+    restarted, = set(MEMBERS) - {primary, absent}
+    catalog.kill(absent, restarted)
+    catalog.replace_disk(restarted, "old")
+    catalog.resume(primary)
+    catalog.start(restarted)
+    wait_until(lambda: "waiting for all 3" in catalog.get_node(primary, True)["detail"])
+    catalog.check_no_primary()
+    catalog.start(absent)
+    catalog.check_recovery()
+
+
 @pytest.mark.parametrize("state", ["old", "empty"])
 @pytest.mark.parametrize("replaced_index", [0, 1], ids=["primary", "synchronous_standby"])
 def test_member_rejoins_a_running_catalog(catalog, replaced_index, state):
@@ -104,11 +120,8 @@ def test_incomplete_clone_that_starts_without_a_primary_is_cloned_again(catalog)
     primary, synchronous, name = catalog.get_roles()
     data_directory = catalog.get_data_directory(name) / "postgresql"
     # The last checkpoint must not be that of the first clone, whose end-of-backup record exists.
-    password = json.loads((catalog.directory / "secrets/secrets.json").read_text())["superuser_password"]
-    for member in (primary, name):
-        with contextlib.closing(catalog.connect_to_catalog(member, user="postgres", password=password)) as connection:
-            connection.cursor().execute("CHECKPOINT")
-        catalog.check_recovery()
+    catalog.write_checkpoints(name)
+    catalog.check_recovery()
     catalog.kill_all()
     # A backup label keeps recovery from becoming consistent until an end-of-backup record, which never comes.
     control = dict(line.split(":", 1) for line in subprocess.check_output(
@@ -178,18 +191,11 @@ def test_deposed_primary_acknowledges_nothing(catalog, is_key_vacant):
 def test_no_answer_precedes_the_confirmation_of_a_standby(cluster, method):
     """R1, for a lookup and for a change."""
     cluster.write_file("/f", b"content")
-    Catalog(cluster.directory).wait_until_redundant()
-    receiver_pids = wait_until(
-        lambda: len(pids := [pid for name in MEMBERS for pid in list_pids(cluster, name, "walreceiver")]) == 2 and pids)
-    for pid in receiver_pids:
-        os.kill(pid, signal.SIGSTOP)
-    with ThreadPoolExecutor() as executor:
+    with ThreadPoolExecutor() as executor, pause_replication(cluster):
         response = executor.submit(cluster.request, method, "/f")
         time.sleep(2)
-        is_answered = response.done()
-        for pid in receiver_pids:
-            os.kill(pid, signal.SIGCONT)
-    assert not is_answered and response.result().ok
+        assert not response.done()
+    assert response.result().ok
 
 
 def test_patroni_with_a_stale_view_does_not_overwrite_the_leader_key(catalog):

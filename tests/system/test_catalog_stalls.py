@@ -12,15 +12,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import psycopg2
 import pytest
 
-from catalog_harness import MEMBERS, OBSERVATION_S, Catalog, list_pids, run_with_patroni_etcd_client, start_catalog
+from catalog_harness import (MEMBERS, OBSERVATION_S, list_pids, pause_replication, run_with_patroni_etcd_client,
+                             signal_processes, start_catalog)
 from harness import wait_until
-
-
-def signal_processes(catalog, names, title, signal_number):
-    pids = [pid for name in names for pid in wait_until(lambda: list_pids(catalog, name, title), description=title)]
-    for pid in pids:
-        os.kill(pid, signal_number)
-    return pids
 
 
 def corrupt_control_file(catalog, name):
@@ -63,6 +57,27 @@ def test_member_that_cannot_start_blocks_the_election_if_only_it_has_a_commit(ca
     catalog.check_no_primary()
     repair_control_file()
     catalog.check_recovery()
+
+
+@pytest.mark.parametrize("lost_file", ["pg_xact", "table"])
+def test_member_that_has_lost_a_file_is_rebuilt_before_it_leads(catalog, lost_file):
+    """WAL replay would create the file again, filled with zeros, and report no error."""
+    primary, _, name = catalog.get_roles()
+    catalog.query_catalog("ALTER TABLE public.probe SET (autovacuum_enabled = off)")
+    catalog.query_as_superuser("VACUUM FREEZE")  # The server can then open without pg_xact.
+    catalog.insert_rows(300)  # More than a page. Nothing reads them, so only pg_xact records their commits.
+    catalog.write_checkpoints(name)
+    catalog.insert_rows(1)
+    catalog.wait_for_replay(name)
+    (table_path,), = catalog.query_catalog("SELECT pg_relation_filepath('public.probe')")
+    catalog.kill(name)
+    data_directory = catalog.get_data_directory(name) / "postgresql"
+    (data_directory / (table_path if lost_file == "table" else "pg_xact/0000")).unlink()
+    catalog.start(name)
+    catalog.make_synchronous_standby(name)
+    catalog.kill(primary)
+    assert catalog.wait_for_leader("catalog", excluded_name=primary) == name
+    catalog.check_rows()
 
 
 def test_clone_whose_source_goes_silent_is_repeated_from_the_next_primary(catalog):
@@ -187,18 +202,13 @@ def test_cancelled_commit_is_not_acknowledged(cluster):
     def cancel_commits():
         return cluster.query_catalog("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
     cluster.write_file("/f", b"content")
-    Catalog(cluster.directory).wait_until_redundant()
-    primary = cluster.wait_for_leader("catalog")
-    receiver_pids = signal_processes(cluster, set(MEMBERS) - {primary}, "walreceiver", signal.SIGSTOP)
-    with ThreadPoolExecutor() as executor:
+    with ThreadPoolExecutor() as executor, pause_replication(cluster):
         response = executor.submit(cluster.request, "DELETE", "/f")
         for _ in range(15):
             time.sleep(0.1)
             wait_until(cancel_commits)
-        is_answered = response.done()
-        for pid in receiver_pids:
-            os.kill(pid, signal.SIGCONT)
-    assert not is_answered and response.result().ok
+        assert not response.done()
+    assert response.result().ok
 
 
 def test_members_join_an_etcd_cluster_that_has_compacted_its_log(catalog):
@@ -223,10 +233,7 @@ def test_former_primary_waits_for_a_standby_although_its_checkpointer_is_busy(ca
     primary = catalog.wait_for_leader("catalog", excluded_name=candidate)
     catalog.resume(candidate)
     catalog.check_recovery()
-    third = next(name for name in MEMBERS if name not in (candidate, primary))
-    catalog.kill(third)
-    wait_until(lambda: catalog.query_catalog("SHOW synchronous_standby_names") == [(f'"{candidate}"',)])
-    catalog.start(third)
+    third = catalog.make_synchronous_standby(candidate)
     catalog.check_recovery()
 
     checkpointer_pid, = signal_processes(catalog, [candidate], "checkpointer", signal.SIGSTOP)

@@ -5,6 +5,7 @@ import random
 import re
 import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import requests
@@ -25,13 +26,10 @@ def restart_crashed_nodes(cluster):
         while not is_done.wait(0.3):
             cluster.start(*[node["name"] for node in cluster.get_nodes(is_current=True) if not node["pid"]])
 
-    thread = threading.Thread(target=restart)
-    thread.start()
-    try:
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        stack.callback(executor.submit(restart).result)
+        stack.callback(is_done.set)
         yield
-    finally:
-        is_done.set()
-        thread.join()
 
 
 def send(cluster, method, path, expected_status, **options):

@@ -1,0 +1,16 @@
+// Finds files that a stopped member has lost. WAL replay would create them again, filled with zeros and with no error,
+// and the member would then lack committed rows.
+#pragma once
+
+#include <filesystem>
+
+#include "common/result.h"
+
+namespace fta::cluster {
+
+// Returns `corrupt` if pg_xact has a gap or ends before `next_transaction_id`, which is that of the last checkpoint, or
+// if a table lacks its first file or one between two others. Reads no file's content.
+// Precondition: the directory is not an unfinished copy.
+Status check_data_files(const std::filesystem::path& data_directory, uint32_t next_transaction_id);
+
+}  // namespace fta::cluster
