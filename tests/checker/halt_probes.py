@@ -71,13 +71,13 @@ def list_stored_items(summary: Record) -> set[str]:
 def check_older_catalog(injector: Injector, generator: random.Random) -> Iterator[Violation]:
     """The catalog goes back to a snapshot. Every node must stop and destroy nothing, restarted or not.
 
-    The snapshot is from the start of the run, or so recent that it knows every replica and segment. Only the position
-    in each node's `node.json` then shows that it is older.
+    The snapshot is from the start of the run. For an odd seed it is so recent that it knows every replica and segment,
+    and only the position in each node's `node.json` shows that it is older.
     """
     for _ in range(NEW_FILE_COUNT):
         store_file(injector, generator)
     wait_until_settled(injector.client, HALT_TIMEOUT_S)
-    if generator.random() < 0.5:
+    if injector.workload.seed % 2:
         take_catalog_snapshot(injector)
         wait_until_settled(injector.client, HALT_TIMEOUT_S)
         time.sleep(RECENT_SNAPSHOT_AGE_S)

@@ -11,6 +11,7 @@ from history import (TAPE_COPY_COUNT, Record, Violation, generate_content, hash_
 from linearizability import MUTATIONS, check_linearizability, get_group
 from recording_client import has_status
 from refusals import check_buffer_full_refusals
+from storage import compute_crc32c
 from versions import Versions, get_file_id
 from workload import is_refused
 
@@ -102,6 +103,12 @@ def check_bytes(history: list[Record], versions: Versions) -> Iterator[Violation
                 yield Violation("reused_file_id", f"put {put['id']} shares the file id {get_file_id(result)}")
             if result["headers"].get("digest") != f"adler32={zlib.adler32(generate_content(put)):08x}":
                 yield Violation("wrong_bytes", f"wrong Digest in {put}")
+    for stat in select_operations(history, "stat"):
+        if has_status(stat["result"], 200) and (entry := stat["result"]["json"])["size"] and not any(
+                (entry["size"], entry["adler32"], entry["crc32c"]) == (
+                    len(content), zlib.adler32(content), compute_crc32c(content))
+                for content in map(generate_content, versions.list_puts(entry["file_id"]))):
+            yield Violation("wrong_bytes", f"no upload has the size and checksums of {stat}")
     for operation in select_operations(history, "get", "signed_get", "head"):
         for attempt in operation["attempts"]:
             if attempt["status"] in (200, 206) and not any(

@@ -8,6 +8,7 @@ import pytest
 
 from history import generate_content, hash_bytes
 from history_checks import check_history
+from storage import compute_crc32c
 
 PATH, OTHER_PATH = "/root/group/a/f0", "/root/group/b/f0"
 SIZE = 100
@@ -49,6 +50,13 @@ def get(time_s, file_id, path=PATH, body=None, error=None, **fields):
     return create_operation("get", create_attempt(time_s, 200, get_headers(file_id), received_bytes=len(body),
                                                   sha1=hash_bytes(body), **({"error": error} if error else {})),
                             path, **fields)
+
+
+def stat(time_s, file_id, **values):
+    content = get_content(file_id)
+    return create_operation("stat", create_attempt(time_s, 200, json={
+        "file_id": file_id, "size": SIZE, "adler32": zlib.adler32(content), "crc32c": compute_crc32c(content),
+        **values}))
 
 
 def respond(kind, time_s, status, path=PATH, **fields):
@@ -162,6 +170,8 @@ HISTORIES = {
     "refused put is stored": ([put(0, 1, 507), get(1, 1)], ["not_linearizable", "wrong_bytes"]),
     "other bytes": ([put(0, 1), get(1, 1, body=get_content(2))], ["wrong_bytes"]),
     "short body reported as complete": ([put(0, 1), get(1, 1, body=get_content(1)[:50])], ["wrong_bytes"]),
+    "stat": ([put(0, 1), stat(1, 1)], []),
+    "stat has another CRC32C": ([put(0, 1), stat(1, 1, crc32c=0)], ["wrong_bytes"]),
     "range is ignored": ([put(0, 1), get(1, 1, range="bytes=1-5")], ["wrong_bytes"]),
     "read truncated by a fault": ([put(0, 1), inject(1), get(1, 1, body=get_content(1)[:50], error="truncated")], []),
     "wrong bytes before a truncation": (
