@@ -38,11 +38,21 @@ class Latencies {
   std::vector<double> latencies_s_;
 };
 
+struct ProbeLatencies {
+  Latencies put;
+  Latencies get;
+
+  void print_percentiles(const std::string& name) {
+    put.print_percentiles(name + "_put");
+    get.print_percentiles(name + "_get");
+  }
+};
+
 // Writes and reads back kProbeRatePerS files, open loop, for as long as `activity` runs.
-Status probe_latencies(const Run& run, const std::string& name, const std::function<Status()>& activity) {
+Status probe_latencies(const Run& run, const std::string& name,
+                       const std::function<Status(ProbeLatencies&)>& activity) {
   const std::string directory = make_unique_directory("/probe");
-  Latencies put_latencies;
-  Latencies get_latencies;
+  ProbeLatencies latencies;
   std::stop_source finished;
   const double start_s = get_monotonic_s();
   const auto probe = [&](int64_t index) -> Status {
@@ -52,18 +62,17 @@ Status probe_latencies(const Run& run, const std::string& name, const std::funct
     }
     const std::string path = fmt::format("{}/{}", directory, index);
     FTA_TRY(put_file(run, path));
-    put_latencies.add_since(due_s);
+    latencies.put.add_since(due_s);
     const double get_start_s = get_monotonic_s();
     FTA_TRY(read_and_compare(run, path));
-    get_latencies.add_since(get_start_s);
+    latencies.get.add_since(get_start_s);
     return {};
   };
   auto probes = std::async(std::launch::async, [&] { return run_tasks(run, kProbeThreadCount, kUnbounded, probe); });
-  Status status = activity();
+  Status status = activity(latencies);
   finished.request_stop();
   if (const Error error = probes.get().error(); error.code != ErrorCode::cancelled) return tl::unexpected(error);
-  put_latencies.print_percentiles(name + "_put");
-  get_latencies.print_percentiles(name + "_get");
+  latencies.print_percentiles(name);
   return status;
 }
 
@@ -147,7 +156,7 @@ Status measure_puts(const Run& run) {
 
 Status measure_delete(const Run& run, const std::string& name, std::vector<FileSet> sets, bool is_listed) {
   const std::vector<Batch> batches = split_into_batches(sets);
-  FTA_TRY(probe_latencies(run, name + "_quiet", [&] {
+  FTA_TRY(probe_latencies(run, name + "_quiet", [&](ProbeLatencies&) {
     sleep_for(run.options.window_s / 2, run.stop);
     return Status();
   }));
@@ -155,10 +164,11 @@ Status measure_delete(const Run& run, const std::string& name, std::vector<FileS
     const std::vector<std::string> paths = batches[index].list_paths();
     return check_count("deleted files", FTA_TRY(run.client.delete_files(paths)).deleted_count, std::ssize(paths));
   };
-  FTA_TRY(probe_latencies(run, name, [&]() -> Status {
+  FTA_TRY(probe_latencies(run, name, [&](ProbeLatencies& latencies) -> Status {
     const double start_s = get_monotonic_s();
     if (is_listed) {
       FTA_TRY(run_tasks(run, kDeleteClientCount, std::ssize(batches), delete_batch));
+      latencies.print_percentiles(name + "_requests");
     } else {
       FTA_TRY(run.client.delete_entry(sets.front().directory, true));
     }
