@@ -152,3 +152,48 @@ def test_bulk_delete_of_no_file_reports_every_path(catalog):
         function, request = build_bulk_delete(catalog, *paths)
         assert catalog.require(function, **request) == {"deleted_count": 0,
                                                         "not_found_indexes": list(range(len(paths)))}
+
+
+def test_bulk_delete_that_waited_for_a_replacement_deletes_the_new_file(catalog):
+    catalog.put("/a/file")
+    catalog.put("/b/file")
+    _, outcome = run_overlapping(catalog, build_move(catalog, "/b/file", "/a/file"),
+                                 build_bulk_delete(catalog, "/a/file"))
+    assert outcome == {"deleted_count": 1, "not_found_indexes": []}
+    catalog.maintain()
+    assert catalog.query("TABLE files") == []
+
+
+def test_bulk_delete_reports_each_path_that_is_no_file_once(catalog):
+    for path in ("/a/file", "/a/kept", "/a/directory/file", "/z"):
+        catalog.put(path)
+    function, request = build_bulk_delete(catalog, "/z", "/a/directory", "/a/file", "/a/absent", "/a/file", "/a/absent",
+                                          "/a/kept/below", "/z/below", "/")
+    assert catalog.require(function, **request) == {"deleted_count": 2, "not_found_indexes": [1, 3, 6, 7, 8]}
+    assert sorted(catalog.query("SELECT get_path(entry_id) FROM entries")) == [
+        ("/",), ("/a",), ("/a/directory",), ("/a/directory/file",), ("/a/kept",)]
+
+
+def build_long_delete(catalog, directory):
+    return build_bulk_delete(catalog, *(f"{directory}/{index}" for index in range(1001)))
+
+
+def test_long_bulk_deletes_run_one_at_a_time(catalog):
+    catalog.put("/a/0")
+    catalog.put("/b/0")
+    outcomes = run_overlapping(catalog, build_long_delete(catalog, "/a"), build_long_delete(catalog, "/b"))
+    assert [outcome["deleted_count"] for outcome in outcomes] == [1, 1]
+
+
+def test_long_bulk_delete_postpones_no_short_one_and_the_purge_for_a_minute(catalog):
+    catalog.put("/short")
+    session = catalog.open_session()
+    session.query("BEGIN")
+    function, request = build_long_delete(catalog, "/a")
+    session.require(function, **request)
+    function, request = build_bulk_delete(catalog, "/short")
+    assert catalog.require(function, **request)["deleted_count"] == 1
+    assert catalog.require("purge_deleted", term=catalog.term, limit=10)["item_count"] == 0
+    catalog.query("UPDATE purge_queue SET deleted_at_s = deleted_at_s - 60")
+    assert catalog.require("purge_deleted", term=catalog.term, limit=10)["item_count"] == 1
+    session.query("COMMIT")

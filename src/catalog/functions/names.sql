@@ -108,10 +108,40 @@ BEGIN
   RETURN store_outcome(request, 'delete ' || path, coalesce(outcome, '{}'));
 END $$;
 
--- Returns the file's id, or null if the name is absent or a directory.
-CREATE FUNCTION detach_file(directory_id bigint, file_name text, OUT file_id bigint) LANGUAGE plpgsql AS $$
+-- Precondition: the namespace is locked, and `names` is sorted and distinct. Detaches and returns the files among those
+-- children of directory_path. It locks the absent names with placeholders, like create_directories.
+CREATE FUNCTION detach_files(directory_path text, names text[], OUT file_ids bigint[], OUT file_names text[],
+                             OUT is_protected boolean) LANGUAGE plpgsql AS $$
+DECLARE
+  directory resolution := resolve_path(directory_path);
+  locked_names text[];
 BEGIN
-  DELETE FROM entries WHERE parent_id = directory_id AND name = file_name AND NOT is_directory RETURNING entry_id INTO file_id;
+  IF directory.entry_id IS NULL OR is_file_id(directory.entry_id) THEN
+    -- Nothing can be created below a locked file or a placeholder.
+    IF coalesce(create_directories(directory_path, is_placeholder => true), -1) < 0 THEN RETURN; END IF;
+    directory := resolve_path(directory_path);
+  END IF;
+  is_protected := directory.is_protected;
+  LOOP
+    -- For `name = ANY (names)` the planner may scan the whole directory.
+    WITH detached AS (
+      DELETE FROM entries
+      WHERE ctid = ANY (ARRAY(SELECT (SELECT ctid FROM entries WHERE parent_id = directory.entry_id AND name = listed)
+                              FROM unnest(names) listed)) AND NOT is_directory
+      RETURNING entry_id, name)
+    SELECT file_ids || array_agg(entry_id), array_agg(name) INTO file_ids, locked_names FROM detached;
+    file_names := file_names || locked_names;
+    EXIT WHEN cardinality(locked_names) = cardinality(names);
+    WITH placeholders AS (
+      INSERT INTO entries (entry_id, parent_id, name, is_directory, created_at_s)
+      SELECT -nextval('directory_ids'), directory.entry_id, listed, true, 0 FROM unnest(names) listed
+      WHERE listed NOT IN (SELECT unnest(locked_names)) ON CONFLICT DO NOTHING RETURNING name)
+    SELECT locked_names || array_agg(name) INTO locked_names FROM placeholders;
+    -- Any other name is a directory, which the namespace lock keeps, or was changed by a concurrent transaction.
+    names := ARRAY(SELECT listed FROM unnest(names) listed WHERE CASE WHEN listed NOT IN (SELECT unnest(locked_names)) THEN
+                     (SELECT is_directory FROM entries WHERE parent_id = directory.entry_id AND name = listed) IS NOT TRUE END);
+    EXIT WHEN names = '{}';
+  END LOOP;
 END $$;
 
 -- Absent names are locked too. Otherwise a file that moves between two listed paths could be missed at both.
@@ -120,52 +150,41 @@ DECLARE
   paths text[] := to_text_array(request->'paths');
   fingerprint text := 'delete_files ' || md5(paths::text);
   outcome jsonb := find_outcome(request, fingerprint);
-  target record;
-  directory_path text;
-  directory resolution;
-  deleted_id bigint;
-  deleted_ids bigint[] := '{}';
-  deleted_paths text[] := '{}';
+  deleted_ids bigint[];
+  deleted_paths text[];
+  protected_path text;
   not_found_indexes bigint[] := '{}';
   has_files boolean;
 BEGIN
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
+  -- A long list occupies a core, and several at once delay every other request (journal/delete-latency.md).
+  IF cardinality(paths) > 1000 THEN PERFORM pg_advisory_xact_lock(4, 0); END IF;
   PERFORM lock_namespace(false);
-  -- A list without files, such as a repeated one, needs only one snapshot. Locking an absent name costs six lookups.
+  -- A list without files, such as a repeated one, needs only one snapshot and no placeholders.
   has_files := is_file_id((resolve_path(coalesce(paths[1], '/'))).entry_id);
   IF has_files IS NOT TRUE THEN has_files := EXISTS (SELECT FROM unnest(resolve_paths(paths)) id WHERE is_file_id(id)); END IF;
-  -- Sorted, so that each directory is resolved once and concurrent calls lock names in one order.
-  FOR target IN SELECT get_parent_path(path) COLLATE "C" parent_path, get_base_name(path) COLLATE "C" base_name,
-                       min(number) - 1 path_index
-                FROM unnest(paths) WITH ORDINALITY listed (path, number) GROUP BY 1, 2 ORDER BY 1, 2 LOOP
-    IF NOT has_files THEN
-      not_found_indexes := not_found_indexes || target.path_index;
-      CONTINUE;
-    ELSIF target.parent_path IS DISTINCT FROM directory_path THEN
-      directory_path := target.parent_path;
-      directory := resolve_path(directory_path);
-    END IF;
-    deleted_id := detach_file(directory.entry_id, target.base_name);
-    IF deleted_id IS NULL AND create_directories(directory_path || '/' || target.base_name, is_placeholder => true) IS NULL THEN
-      directory := resolve_path(directory_path);
-      deleted_id := detach_file(directory.entry_id, target.base_name);
-    END IF;
-    IF deleted_id IS NULL THEN
-      not_found_indexes := not_found_indexes || target.path_index;
-    ELSIF directory.is_protected THEN
-      outcome := fail_protected(directory_path || '/' || target.base_name);
-      RAISE SQLSTATE 'FTA01';
-    ELSE
-      deleted_ids := deleted_ids || deleted_id;
-      deleted_paths := deleted_paths || (directory_path || '/' || target.base_name);
-    END IF;
-  END LOOP;
-  IF not_found_indexes <> '{}' THEN DELETE FROM entries WHERE entry_id < 0; END IF;
+  -- Sorted, so that concurrent calls lock directories in one order.
+  SELECT coalesce(array_agg(file_id), '{}'), array_agg(parent_path || '/' || name),
+         min(parent_path || '/' || name) FILTER (WHERE is_protected)
+  INTO deleted_ids, deleted_paths, protected_path
+  FROM (SELECT parent_path, (detached).is_protected, unnest((detached).file_ids) file_id, unnest((detached).file_names) "name"
+        FROM (SELECT get_parent_path(path) COLLATE "C" parent_path, array_agg(DISTINCT get_base_name(path) COLLATE "C") names
+              FROM unnest(paths) path WHERE has_files GROUP BY 1 ORDER BY 1) directories,
+             LATERAL (SELECT detach_files(parent_path, names) detached OFFSET 0) calls) detached_files;
+  IF protected_path IS NOT NULL THEN
+    outcome := fail_protected(protected_path);
+    RAISE SQLSTATE 'FTA01';
+  END IF;
+  IF cardinality(deleted_ids) < cardinality(paths) THEN
+    DELETE FROM entries WHERE entry_id < 0;
+    not_found_indexes := ARRAY(SELECT min(number) - 1 FROM unnest(paths) WITH ORDINALITY listed (path, number)
+                               WHERE path NOT IN (SELECT unnest(deleted_paths)) GROUP BY path COLLATE "C" ORDER BY 1);
+  END IF;
   IF deleted_ids <> '{}' THEN
     PERFORM queue_purge(deleted_ids, get_time()), log_delete(request#>>'{identity,user}', 'delete', deleted_paths);
   END IF;
-  RETURN store_outcome(request, fingerprint, jsonb_build_object(
-    'deleted_count', cardinality(deleted_ids), 'not_found_indexes', ARRAY(SELECT unnest(not_found_indexes) ORDER BY 1)));
+  RETURN store_outcome(request, fingerprint, jsonb_build_object('deleted_count', cardinality(deleted_ids),
+                                                                'not_found_indexes', not_found_indexes));
 EXCEPTION WHEN SQLSTATE 'FTA01' THEN  -- Restores the names. The rollback also released the identity's lock.
   RETURN coalesce(find_outcome(request, fingerprint), store_outcome(request, fingerprint, outcome));
 END $$;

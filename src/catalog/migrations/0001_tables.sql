@@ -107,7 +107,7 @@ CREATE TABLE files (
 CREATE TABLE purge_queue (
   purge_id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
   deleted_at_s float8 NOT NULL,
-  file_ids bigint[],  -- Either files, or a directory with the cursor of its walk.
+  file_ids bigint[] COMPRESSION lz4,  -- Either files, or a directory with the cursor of its walk.
   directory_id bigint,
   after_name text COLLATE "C" NOT NULL DEFAULT ''
 );
