@@ -129,8 +129,8 @@ backlog stayed level. The kill should have come 20 s later; the machine time did
 offered at 4.45 GB/s, and their queue still grew from 140 to 300 jobs, so they have no margin.
 
 After the kills, the new primary served within 8 s and was saturated for 20 s more. No live node was expired. Neither
-were the two dead ones in the 28 s until their restart, so this run did not exercise repair after an expiry. An outage
-or a late answer of the catalog restarts every 15 s lease; the logs that would show when were not kept. The first and
+were the two dead ones in the 28 s until their restart, so this run did not exercise repair after an expiry;
+[lease-expiry.md](lease-expiry.md) has the cause and the fix. The first and
 third 8-machine trials above did expire their dead nodes.
 
 The last changes to the catalog's supervisor came after these runs, and have not been run with hundreds of processes.
