@@ -46,3 +46,19 @@ overloaded machine, once each (5ba00a2): it catches 9, where it caught 2.
 | An unarchived replica is evictable | `lost_file`, 5 more |
 | Both changes to R1 | `unreplicated_answer`, each |
 | A pinned replica is evictable; R6; both changes to R7 | Missed. The targeted tests above catch them |
+
+## With the closing probes
+
+A second defence hid three of those four, so each got a probe in an idle cluster that the second defence cannot pass. The
+probes were written from the descriptions above, and someone else built the mutations on e78bbab. Seed 1 with 30 s of
+faults then caught all four, in one run each. The other nine were not run again.
+
+| Change | Likely reason for the miss | Probe | Violation |
+|---|---|---|---|
+| A pinned replica is evictable | The repair recalls a pinned file before the probe looks at the disks | Compares the replicas' names | `evicted_in_use` |
+| R7: an older catalog passes the connection check | Unknown file ids and newer tapes halt the cluster too | A snapshot that is 3 s old, and knows all data | `not_halted` |
+| R7: an unknown file id counts as removed | The connection check halts the cluster first | A valid replica with an id that was never issued | `not_halted` |
+| R6 | The random pause must hit a mount of a tape that another drive then writes | Takes all other drives down first | `unexpected_exit` |
+
+The R6 result does not test its new probe: the random pause hit first in that run, and the cartridge memory halted the
+cluster. On the unchanged product the probe paused a write mount of the tape that then received the file.
