@@ -43,8 +43,9 @@ def run_seed_in_subprocess(seed: int, options: argparse.Namespace, is_isolated: 
             shutil.rmtree(path)
     else:
         shutil.rmtree(directory)
+    note = f"{result['added_tape_count']} tapes added, " if result.get("added_tape_count") else ""
     print(f"seed {seed}: {sum(result['faults'].values())} faults, {sum(result['outcomes'].values())} operations, "
-          f"{len(result['violations'])} violations{f', kept in {directory}' * directory.exists()}\n" +
+          f"{note}{len(result['violations'])} violations{f', kept in {directory}' * directory.exists()}\n" +
           format_violations([Violation(*violation) for violation in result["violations"]]), end="", flush=True)
     return result
 
