@@ -5,7 +5,8 @@
 namespace fta::client {
 namespace {
 
-constexpr int64_t kBlockBytes = 512 << 10;  // Stays in the core's cache between the read, the checksum and the write.
+// Stays in the core's cache between the read, the checksum and the write, and is half the send buffer of a short link.
+constexpr int64_t kBlockBytes = 256 << 10;
 constexpr size_t kMaxProblemBytes = 1 << 20;
 
 class Block {
