@@ -29,8 +29,9 @@ struct TapeInfo {
   int64_t end_position = 0;  // The recorded end of data. Zero: this generation has no label yet.
   int64_t live_file_count = 0;
   int64_t live_bytes = 0;
-  int64_t dead_bytes = 0;   // Payload of deleted and rewritten files, until the relabel is recorded.
-  bool is_scratch = false;  // This generation has no segment.
+  int64_t dead_bytes = 0;      // Payload of deleted and rewritten files, until the relabel is recorded.
+  int64_t detached_bytes = 0;  // Payload of lost copies that no longer occupy it, and await a rewrite in its pool.
+  bool is_scratch = false;     // This generation has no segment.
   bool is_full = false;
   bool is_repacking = false;
   bool is_disabled = false;
@@ -41,8 +42,8 @@ struct TapeInfo {
   DriveId failed_drive_id;                   // The drive of that mount.
   double verified_at_s = 0;                  // Or when it was labelled.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, end_position, live_file_count,
-             live_bytes, dead_bytes, is_scratch, is_full, is_repacking, is_disabled, intact_length, oldest_delete_at_s,
-             tail_since_s, retry_at_s, failed_drive_id, verified_at_s)
+             live_bytes, dead_bytes, detached_bytes, is_scratch, is_full, is_repacking, is_disabled, intact_length,
+             oldest_delete_at_s, tail_since_s, retry_at_s, failed_drive_id, verified_at_s)
 };
 
 struct DriveRegistration {

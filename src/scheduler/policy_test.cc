@@ -289,6 +289,17 @@ TEST_F(PolicyTest, CountsFramingAsRepackSpace) {
   EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(2));
 }
 
+TEST_F(PolicyTest, ReservesSpaceForDetachedCopies) {
+  add_drives(16);
+  catalog::TapeInfo& tape = add_written_tape();
+  delete_bytes(tape, 0.3, settings.reclaim_deadline_s);
+  tape.detached_bytes = 3 * tape.capacity_bytes / 2;
+  add_scratch_tapes(2);
+  add_queue(QueueKind::archive, 1, "", 500);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+  EXPECT_THAT(decide_tapes(MountKind::write), IsEmpty());
+}
+
 TEST_F(PolicyTest, StartsNoIngestMountOnTheSpaceOfNewRepacks) {
   add_drives(16);
   for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);

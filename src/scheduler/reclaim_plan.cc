@@ -224,6 +224,7 @@ PoolSpace measure_pool_space(const PoolState& pool) {
   for (const TapeState* tape : pool.tapes) {
     space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
     total_bytes += tape->capacity_bytes;
+    space.repacking_bytes += tape->detached_bytes;
     if (tape->is_repacking && !tape->is_disabled) {
       returning_bytes += tape->capacity_bytes;
       ++space.repacking_count;

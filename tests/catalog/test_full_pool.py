@@ -36,12 +36,36 @@ def test_lost_tape_takes_its_own_copies_if_the_pool_has_no_scratch_tape(catalog)
     report_loss(catalog, 1)
     catalog.maintain()
     assert get_tape(catalog, 1)["is_scratch"] and list_copy_tapes(catalog, "/0") == ["L1-000001"]
+    assert get_tape(catalog, 1)["detached_bytes"] == 100
     assert catalog.require("check_invariants")["violations"] is None
 
     catalog.publish(file_ids[0])
     assert catalog.evict_all() == ["repack"]
     catalog.archive([1], is_repack=True)
     assert list_copy_tapes(catalog, "/0") == ["L0-000001", "L1-000001"]
+    assert get_tape(catalog, 1)["detached_bytes"] == 0
+
+
+def test_stage_fails_if_every_copy_is_detached_and_the_replicas_are_lost(catalog):
+    archive_files(catalog, [(2, 5), (3, 6)])
+    catalog.put("/a")
+    catalog.archive()
+    report_loss(catalog, 1)
+    report_loss(catalog, 4)
+    catalog.maintain()
+    catalog.query("DELETE FROM replicas")
+    assert catalog.look_up("/a")["locality"] == "lost"
+    assert catalog.get_stage_states(catalog.stage("/a")) == {"/a": "failed"}
+    catalog.delete("/a")
+
+
+def test_delete_ends_the_reservation_for_a_detached_copy(catalog):
+    archive_files(catalog, [(1, 4), (2, 5), (3, 6)])
+    report_loss(catalog, 1)
+    catalog.maintain()
+    catalog.delete("/0")
+    catalog.maintain()
+    assert get_tape(catalog, 1)["detached_bytes"] == 0
 
 
 def test_lost_copy_stays_while_the_pool_has_a_scratch_tape(catalog):

@@ -144,7 +144,7 @@ BEGIN
                cardinality(current_copy_numbers) < cardinality(pool_ids) lacks_copy
         FROM file_states WHERE file_id = ANY (file_ids) AND size > 0 OFFSET 0) state,
        LATERAL (SELECT is_on_disk IS NOT TRUE AND (is_waiting IS NOT NULL OR lacks_copy) needs_recall,
-                       (SELECT count(*) > 0 FROM segments WHERE file_id = state.file_id) has_segment) derived;
+                       (SELECT count(*) > 0 FROM segments WHERE file_id = state.file_id AND tape_id + 0 > 0) has_segment) derived;
   IF ids.to_archive IS NOT NULL THEN PERFORM queue_archive_jobs(ids.to_archive); END IF;
   IF ids.to_pin IS NOT NULL THEN
     UPDATE stage_files SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = get_uptime() + pin_lifetime_s
@@ -181,13 +181,17 @@ BEGIN
   ON CONFLICT DO NOTHING;
 END $$;
 
--- Records removed segments, given as parallel arrays, as dead bytes.
+-- Records removed segments, given as parallel arrays, as dead bytes. A detached one has been counted as such.
 CREATE FUNCTION record_dead_segments(tape_ids int[], sizes bigint[], deleted_at_s float8) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE total record;
 BEGIN
   FOR total IN SELECT id, count(*) file_count, sum(size) byte_count FROM unnest(tape_ids, sizes) removed (id, size)
-               GROUP BY id ORDER BY id LOOP
+               GROUP BY id ORDER BY abs(id) LOOP
+    IF total.id < 0 THEN
+      UPDATE tapes SET detached_bytes = detached_bytes - total.byte_count WHERE tape_id = -total.id;
+      CONTINUE;
+    END IF;
     UPDATE tapes SET live_file_count = live_file_count - total.file_count, live_bytes = live_bytes - total.byte_count,
                      dead_bytes = dead_bytes + total.byte_count,
                      oldest_delete_at_s = least(oldest_delete_at_s, deleted_at_s)

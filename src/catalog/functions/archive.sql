@@ -157,7 +157,7 @@ DECLARE
 BEGIN
   PERFORM lock_files(select_ids(requests, '$[*].segments[*].file_id'));
   PERFORM lock_tapes(tape_ids || ARRAY(
-    SELECT (SELECT tape_id FROM segments
+    SELECT (SELECT abs(tape_id) FROM segments
             WHERE file_id = (segment->'file_id')::bigint AND copy_number = (segment->'copy_number')::smallint)
     FROM jsonb_path_query(requests, '$[*].segments[*]') segment));
 END $$;

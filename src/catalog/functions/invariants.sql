@@ -5,7 +5,7 @@ WITH purged_files AS (SELECT unnest(file_ids) file_id FROM purge_queue),
 files_without_replica AS MATERIALIZED (
   SELECT file_id FROM files
   WHERE file_id IN (SELECT file_id FROM files WHERE NOT is_archived UNION ALL
-                    SELECT file_id FROM segments JOIN tapes USING (tape_id) WHERE is_damaged OR intact_length IS NOT NULL)),
+                    SELECT file_id FROM segments LEFT JOIN tapes USING (tape_id) WHERE is_damaged OR intact_length IS NOT NULL)),
 required_copies AS (
   SELECT file_id, is_archived, copy_number, pool_id
   FROM files JOIN storage_classes USING (class_id), unnest(pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
@@ -28,9 +28,9 @@ FROM (SELECT file_id, 'replicas' table_name FROM replicas UNION ALL SELECT file_
 WHERE NOT EXISTS (SELECT FROM files WHERE file_id = dependents.file_id)
 UNION ALL
 SELECT 'missing_tape_copy', required.file_id::text, format('copy %s of %s is neither in its pool nor queued', required.copy_number, get_path(required.file_id))
-FROM required_copies required LEFT JOIN segments USING (file_id, copy_number) LEFT JOIN tapes USING (tape_id)
-     LEFT JOIN archive_jobs job USING (file_id, copy_number) LEFT JOIN recall_jobs recall USING (file_id)
-WHERE CASE WHEN coalesce(tapes.pool_id <> required.pool_id, job.file_id IS NULL AND recall.file_id IS NULL)
+FROM required_copies required LEFT JOIN segments USING (file_id, copy_number) LEFT JOIN tapes ON tapes.tape_id = abs(segments.tape_id)
+     LEFT JOIN archive_jobs job USING (file_id, copy_number)
+WHERE CASE WHEN tapes.pool_id IS DISTINCT FROM required.pool_id AND (is_archived OR job.file_id IS NULL)
            THEN get_path(required.file_id) IS NOT NULL END
 UNION ALL
 SELECT 'lost_file', file_id::text, get_path(file_id) || ' has no replica and no healthy tape copy' FROM files_without_replica
@@ -42,6 +42,11 @@ FROM tapes LEFT JOIN (SELECT tape_id, count(*) file_count, sum(size) byte_count,
                       FROM segments JOIN files USING (file_id) GROUP BY tape_id) totals USING (tape_id)
 WHERE live_file_count <> coalesce(file_count, 0) OR live_bytes <> coalesce(byte_count, 0) OR last_end > end_position
       OR (is_scratch AND file_count > 0)
+UNION ALL
+SELECT 'tape_totals', name, format('it records %s detached bytes; its detached segments have %s', detached_bytes, byte_count)
+FROM tapes LEFT JOIN (SELECT -tape_id tape_id, sum(size) byte_count FROM segments JOIN files USING (file_id)
+                      WHERE is_damaged GROUP BY 1) totals USING (tape_id)
+WHERE detached_bytes <> coalesce(byte_count, 0)
 UNION ALL
 SELECT 'stuck_archive_job', file_id::text, format('mount %s has ended', mount_id) FROM archive_jobs job
 WHERE mount_id IS NOT NULL AND NOT EXISTS (SELECT FROM mounts WHERE mount_id = job.mount_id)

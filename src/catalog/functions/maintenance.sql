@@ -108,22 +108,24 @@ BEGIN
   RETURN count_items(0);
 END $$;
 
--- Precondition: the files are locked and have their jobs. A lost segment is normally kept until it is replaced, as a last
--- resort for reads. A pool with no scratch tape may have no space for that, so there it is dropped to free its tape,
--- unless it is the file's last source.
-CREATE FUNCTION drop_lost_segments(tape tapes, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE dropped record;
+-- Precondition: the files are locked. A lost segment normally stays on its tape until it is replaced, as a last resort
+-- for reads. A pool with no scratch tape may have no space for the replacement, so there it is detached to free the
+-- tape, unless it is the file's last source.
+CREATE FUNCTION detach_lost_segments(tape tapes, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE detached record;
 BEGIN
   IF tape.intact_length IS NULL OR tape.is_disabled THEN RETURN; END IF;
   IF EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND is_scratch AND NOT is_disabled) THEN RETURN; END IF;
-  WITH removed AS (
-    DELETE FROM segments
+  WITH updated AS (
+    UPDATE segments SET tape_id = -tape_id, is_damaged = true
     WHERE file_id = ANY (file_ids) AND tape_id + 0 = tape.tape_id AND position + length > tape.intact_length
           AND (SELECT is_on_disk OR healthy_copy_count > 0 FROM file_states WHERE file_id = segments.file_id)
-    RETURNING file_id, tape_id)
-  SELECT array_agg(file_id) file_ids, array_agg(tape_id) tape_ids,
-         array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO dropped FROM removed;
-  PERFORM reconcile_locked_files(dropped.file_ids), record_dead_segments(dropped.tape_ids, dropped.sizes, get_time());
+    RETURNING file_id, (SELECT size FROM files WHERE file_id = segments.file_id))
+  SELECT array_agg(file_id) file_ids, array_agg(tape.tape_id) tape_ids, array_agg(size) sizes, sum(size) byte_count
+  INTO detached FROM updated;
+  IF detached.file_ids IS NULL THEN RETURN; END IF;
+  PERFORM reconcile_locked_files(detached.file_ids), record_dead_segments(detached.tape_ids, detached.sizes, get_time());
+  UPDATE tapes SET detached_bytes = detached_bytes + detached.byte_count WHERE tape_id = tape.tape_id;
 END $$;
 
 CREATE FUNCTION sweep_repacks(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -142,7 +144,7 @@ BEGIN
   FROM (SELECT * FROM segments WHERE tape_id = sweep.tape_id AND position >= sweep.start_position AND (is_repacking OR is_damaged)
         ORDER BY position LIMIT row_limit) listed;
   PERFORM reconcile_files(page.file_ids);
-  PERFORM drop_lost_segments((SELECT tapes FROM tapes WHERE tape_id = sweep.tape_id), page.file_ids);
+  PERFORM detach_lost_segments((SELECT tapes FROM tapes WHERE tape_id = sweep.tape_id), page.file_ids);
   -- The cursor is locked last, like everywhere else. If it was restarted meanwhile, it stays as it is.
   PERFORM FROM repack_cursors WHERE tape_id = sweep.tape_id AND repack_cursors = sweep FOR UPDATE;
   IF NOT FOUND THEN

@@ -25,6 +25,7 @@ CREATE FUNCTION queue_staged_files(file_ids bigint[], owner text, file_count big
 DECLARE
   busy_ids bigint[] := ARRAY(SELECT file_id FROM replicas WHERE file_id = ANY (file_ids)
                              UNION SELECT file_id FROM recall_jobs WHERE file_id = ANY (file_ids)
+                             UNION SELECT file_id FROM segments WHERE file_id = ANY (file_ids) AND is_damaged
                              UNION SELECT file_id FROM files WHERE file_id = ANY (file_ids) AND NOT is_archived);
   tape_only_ids bigint[] := ARRAY(SELECT unnest(file_ids) EXCEPT SELECT unnest(busy_ids));
   read_costs int[] := '{}';
@@ -40,7 +41,7 @@ BEGIN
   INSERT INTO recall_jobs (file_id, tape_id, position, size, created_at_s, user_name, request_file_count)
   SELECT file_id, tape_id, position, (SELECT size FROM files WHERE file_id = chosen.file_id), get_time(), owner, file_count
   FROM (SELECT DISTINCT ON (file_id) file_id, tape_id, position FROM segments WHERE file_id = ANY (tape_only_ids)
-        ORDER BY file_id, is_damaged OR coalesce(position + length > intact_lengths[tape_id], false), read_costs[tape_id],
+        ORDER BY file_id, coalesce(position + length > intact_lengths[tape_id], false), read_costs[tape_id],
                  hashint4(tape_id)) chosen;
 END $$;
 

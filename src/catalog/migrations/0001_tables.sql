@@ -168,6 +168,7 @@ CREATE TABLE tapes (
   live_file_count bigint NOT NULL DEFAULT 0 CHECK (live_file_count >= 0),
   live_bytes bigint NOT NULL DEFAULT 0,
   dead_bytes bigint NOT NULL DEFAULT 0,
+  detached_bytes bigint NOT NULL DEFAULT 0,
   is_scratch boolean NOT NULL DEFAULT true,
   is_full boolean NOT NULL DEFAULT false,
   is_repacking boolean NOT NULL DEFAULT false,
@@ -192,7 +193,8 @@ CREATE TABLE repack_cursors (
   resume_at_uptime_s float8 NOT NULL DEFAULT 0
 );
 
--- Live segments only. Dead ones are the tape's dead_bytes.
+-- Live segments only. Dead ones are the tape's dead_bytes. A lost one that detach_lost_segments took off its tape has
+-- the negated tape_id, and is damaged.
 CREATE TABLE segments (
   file_id bigint NOT NULL,
   position bigint NOT NULL,
