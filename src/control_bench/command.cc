@@ -47,7 +47,8 @@ const std::vector<Measure>& get_measures() {
        }},
       {"recall-skewed",
        [](const Run& run, const FileSets& sets) {
-         return measure_recalls(run, "recall_skewed", {sets.campaign.get_prefix(0.5), sets.hot}, run.options.window_s);
+         // The hot tapes are queued first, or older queues would keep them from being mounted.
+         return measure_recalls(run, "recall_skewed", {sets.hot, sets.campaign.get_prefix(0.5)}, run.options.window_s);
        }},
       {"put", [](const Run& run, const FileSets&) { return measure_puts(run); }},
       {"delete-directory",

@@ -188,7 +188,7 @@ Status measure_recalls(const Run& run, const std::string& name, std::vector<File
 
   std::vector<std::vector<std::string>> recalled_paths(batches.size());
   if (window_s > 0) {
-    FTA_TRY(run_drives(run, name, sets.front().group_file_count, window_s, kills_leader));
+    FTA_TRY(run_drives(run, name, sets.back().group_file_count, window_s, kills_leader));
     std::atomic<int64_t> recalled_count = 0;
     FTA_TRY(time_batches("poll", [&](int64_t index) -> Status {
       recalled_paths[index] = FTA_TRY(check_request(run, batches[index], request_ids[index]));
