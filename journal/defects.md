@@ -86,6 +86,11 @@ successor to write the tape that the paused server has not touched.
 The benchmark's first load deleted files during their reads, which fails those reads by design (P3), and some catalog
 trials counted one failed request. The cause was inferred, not traced: without those deletes, ten trials had none.
 
+`test_p5_full_buffer_refuses_writes_and_then_drains` failed once under CPU load, and the guess was a race. The test was
+wrong: it expected at least 12 files on three nodes that hold 9 replicas each, but placement is random. It got 11 in 3 of
+48 runs on four shared cores, and in 2 of 150 fills of one cluster. Those two had 4, 9 and 9 replicas, so no two nodes had
+room and the refusal was right. The test now requires two nodes at exactly their limit, which held in all 150 fills.
+
 ## Found by following the documentation
 
 | Symptom | Cause | Fix | Test |

@@ -223,7 +223,9 @@ def test_p4_slow_reader_keeps_its_replica_under_eviction_pressure(cluster):
 def test_p5_full_buffer_refuses_writes_and_then_drains(cluster):
     content = random.randbytes(MEGABYTE)
     paths = cluster.fill_buffer(content)
-    assert 12 <= len(paths) <= 15
+    # Placement is random, so the third node's share varies. A write may be refused only if two nodes are full.
+    counts = [count for count, in cluster.query_catalog("SELECT count(*) FROM replicas GROUP BY node_id ORDER BY 1")]
+    assert counts[1:] == [9, 9] and sum(counts) == 2 * len(paths)
     refusal = cluster.put("/refused", content)
     assert check_problem(refusal, 507)["retryable"] and "Retry-After" in refusal.headers
     assert cluster.get("/refused").status_code == 404
