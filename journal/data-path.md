@@ -56,9 +56,21 @@ EPYC VM with ext4 and BBR:
 Writes show no regression: both new medians are within the old range. The ingest's 12.8 GB fit in the cache below the
 VM, so the versions were not compared on a throttled disk.
 
-**Open.** One `fta get` is slower in all five pairs, and the ranges do not overlap. The cause was not isolated. The
-suspect is the send buffer of 512 KiB, which limits how far the server can send ahead while the client is in `pwrite`.
-The test is `--scenarios cli` with and without that limit.
+One `fta get` was slower in all five pairs. The suspect was the send buffer of 512 KiB, and
+`experiments/alternating-copy.patch` confirms it. One file of 1.57 GB on the same kind of VM, with the cluster in tmpfs;
+medians of 12 transfers in GB/s, with the range:
+
+| `fta get`: the client's threads and block | Into tmpfs | The same, send buffer left to the kernel | Into ext4 |
+|---|---|---|---|
+| 1, 512 KiB | 1.18 (1.06-1.42) | 1.39 (1.16-1.67) | 1.77 (0.34-2.00) |
+| 1, 256 KiB: kept | 1.50 (1.24-1.70) | 1.33 (1.09-1.51) | 1.63 (0.12-2.58) |
+| 2 that take turns, 512 KiB | 1.38 (0.09-1.46) | 1.31 (1.26-1.39) | 1.53 (0.19-2.11) |
+| 2 that take turns, 1 MiB | 1.44 (0.22-1.58) | 1.45 (1.15-1.61) | 1.46 (1.02-1.70) |
+
+The likely reason is that a block as large as the send buffer is not yet complete when `pwrite` returns. The
+differences into ext4 are within the noise. A second
+thread, even one that keeps its block in its own core's cache, gains nothing over the smaller block: `pwrite` alone runs at
+about 2.1 GB/s. In the gateway it gave `fta put` 0.80 GB/s against 0.76, and the kernel's send buffer gave 0.87.
 
 ## Writes
 

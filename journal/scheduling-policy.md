@@ -156,7 +156,7 @@ that is already on the tape costs nothing, so the tape should remember several. 
 | It takes on another only when that job is 8 s old (with 1 dataset: 209/195/209) | 155/152/150 | 19 | 69/82/74 |
 | The tape remembers them between mounts | 138/133/141 | 19 | 76/80/74 |
 | The wait is 0, 4 or 8 s for a dataset on 0, 1 or more mounted tapes | 117/114/113 | 18 | 84/85/89 |
-| As in `experiments/dataset-placement.patch`: 8 datasets, and waits only while a tenth of the drives are idle | 110/111/120 | 18 | 84/87/85 |
+| Adopted: 8 datasets, and waits only while a tenth of the drives are idle | 110/111/120 | 18 | 84/87/85 |
 | `cta` with the current claim | 275/281/308 | 20 | 45/57/48 |
 | `cta` claiming in arrival order, as its rule says | 284/285/302 | 20 | 35/34/34 |
 | `cta` with 4 datasets per tape and no wait | 179/193/219 | 22 | 74/73/67 |
@@ -170,9 +170,18 @@ That is 39 to 40% of the baseline. A dataset on fewer tapes is read by fewer dri
 - Choosing the copy with fewer tapes gains nothing: `placed_datasets` is unchanged, and load 5.25 has 1,850 to 1,870
   read loads against 1,869. The two copies are spread alike.
 
-The patch passes the catalog tests and the scheduler's and replayer's system tests. One real run at load 5.25 (seed 40)
-had no violation, and waits of 28.9, 45.2 and 133, which misses the interactive gate by 0.2 s. It is not in the product
-because the fault campaign and three seeds at each load have not run on it.
+The first real run with it at load 5.25 (seed 40) had waits of 28.9, 45.2 and 133, which misses the interactive gate by
+0.2 s, and it was held back. Ten simulated seeds per load show that the waiting is not the cause of such misses. Mean
+archive, interactive and campaign p99, and the seeds that pass:
+
+| Change from the adopted rule | Load 5.25 | Load 5, faults | Load 3, 600 s deadline | `placed_datasets` |
+|---|---|---|---|---|
+| None | 24.3, 42.0, 120; 9 | 28.7, 45.3, 113; 10 | 23.6, 43.4, 104; 6 | 110 |
+| Never wait (`spare_drive_share` 1) | 24.1, 41.5, 114; 9 | 28.5, 44.5, 113; 10 | 23.3, 49.3, 111; 5 | 267 |
+| Wait only above 30% idle | 24.0, 42.3, 119; 8 | 28.7, 45.8, 112; 10 | 23.1, 46.8, 109; 7 | 110 |
+| `interactive_wait_cycles` 1.15 | 25.0, 40.7, 121; 9 | 27.9, 43.4, 115; 10 | 23.2, 43.8, 103; 6 | 110 |
+
+So it is in the product, with the constants unchanged. Load 3 with the deadline is marginal with any of them.
 
 ## Drives that cannot be fed
 
@@ -228,7 +237,7 @@ operations) and the sort of idle drives (a cost computed at each comparison) too
 also plans every half cycle unless the deadline or scratch is short, filters before it sorts, computes the keys once,
 and keeps only drive actions in a heap. These were changed together. A run then takes 9 to 11 CPU-minutes. On
 another machine the earlier build took 14 for the 14-day deadline, and its 90-day run was stopped unfinished after 20, so
-the gain is not measured like for like. docs/scheduling.md has the results. The 90-day reclaim delay equals that of
+the gain is not measured like for like. docs/scheduling.md has the results; the earlier build's 14-day run had the same waits and 224,950 mounts. The 90-day reclaim delay equals that of
 `small_month`, and the other two are within 3% of it.
 
 ## The last free space
@@ -242,3 +251,18 @@ The policy now reserves bytes: what the running repacks need, plus the largest t
 capacity that they will free. Ingest gets no tape that would break this, and its mounts stop if it is broken. No seed of
 20 stalls, and `churn` needs as many mounts as before. A second spare tape was tried too, and nearly doubled the mounts of
 `churn` (12,951 against 6,995), because early repacks start at twice the spare count.
+
+### Three more stalls, under faults
+
+The checker then ran faults on pools of 12 tapes that were 56 to 75% live, and stalled them for good in three ways.
+
+| Stall | Cause | Fix |
+|---|---|---|
+| A repack never ends, with no damage (seed 416) | Its last files still lacked their other copy, so their rewrites were queued as ingest, which may not use the reserve | A job that replaces a copy is a repack job |
+| A library returns with an old disk, and five tapes are lost, the reserve among them (seed 408) | A lost tape was reused only after its copies had been rewritten elsewhere | With no scratch tape in the pool, lost copies leave their tape first |
+| The same, after that fix (seed 420) | The first fix deleted the segments, and with them their claim on the pool. A newly admitted repack and their rewrites then shared one tape | The segments stay, with a negated `tape_id`, and count as repack space |
+
+Two other ways were considered, and not built. Queuing the repairs as ingest would keep them off the reserve, but their
+replicas would fill the buffer's repack space, which the repacks that they wait for need. Appending to the intact prefix
+of a lost tape would need no space at all, but the catalog does not know the last trailer of that prefix, which the check at
+each mount compares. So a pool can still wait for `fta tape add`, if a lost tape's intact prefix fits nowhere else.
