@@ -232,7 +232,8 @@ struct ReportTapeLoss {
   TapeId tape_id;
   int64_t generation = 0;
   int64_t intact_length = 0;
-  FTA_FIELDS(ReportTapeLoss, tape_id, generation, intact_length)
+  bool has_salvageable_data = false;  // Only the label or a trailer is unreadable; the segments may be intact.
+  FTA_FIELDS(ReportTapeLoss, tape_id, generation, intact_length, has_salvageable_data)
 };
 
 // The cartridge has data beyond its record, as when an old disk brings back an erased tail. Orders its erasure, unless

@@ -1,8 +1,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <cmath>
-
 #include "cli/stage.h"
 #include "cli/transfer.h"
 #include "cli/walk.h"
@@ -16,25 +14,16 @@ namespace fs = std::filesystem;
 
 // Short, so that an interrupted command leaves no lasting pins. A file whose pin expires is staged again.
 constexpr double kPinLifetimeS = 6 * 3600;
-constexpr double kTimeToleranceS = 0.001;
-
-Result<double> get_modification_time_s(const File& file) {
-  struct stat status {};
-  if (::fstat(file.get_descriptor(), &status) != 0) {
-    return mark_as_local<double>(make_system_error("stat", file.get_path()));
-  }
-  return static_cast<double>(status.st_mtim.tv_sec) + static_cast<double>(status.st_mtim.tv_nsec) * 1e-9;
-}
 
 Status set_modification_time(const File& file, double time_s) {
   const auto time_us = static_cast<int64_t>(time_s * 1e6);
   const std::array<timespec, 2> times = {{{0, UTIME_OMIT}, {time_us / 1'000'000, time_us % 1'000'000 * 1000}}};
-  // A file system that maps owners can refuse this, and then the next `fta get` downloads the file again.
+  // A file system that maps owners can refuse this.
   if (::futimens(file.get_descriptor(), times.data()) == 0 || errno == EPERM || errno == EOPNOTSUPP) return {};
   return make_system_error("futimens", file.get_path());
 }
 
-Result<bool> has_local_copy(const fs::path& local_path, const RemoteFile& remote) {
+Result<bool> has_local_copy(client::Client& client, const fs::path& local_path, const RemoteFile& remote) {
   std::error_code ignored;
   const fs::file_status status = fs::status(local_path, ignored);
   if (!fs::exists(status)) return false;
@@ -44,8 +33,7 @@ Result<bool> has_local_copy(const fs::path& local_path, const RemoteFile& remote
   }
   const auto file = File::open(local_path, O_RDONLY);
   if (!file || file->get_size() != remote.size) return false;
-  if (std::abs(FTA_TRY(get_modification_time_s(*file)) - remote.created_at_s) >= kTimeToleranceS) return false;
-  return compute_file_checksums(*file, remote.size).map([](Checksums sums) { return sums.adler32; }) == remote.adler32;
+  return has_same_content(FTA_TRY(client.get_entry(remote.path)), *file);
 }
 
 // File ids name immutable content, so what an earlier command left under this name is a prefix of the same bytes.
@@ -114,7 +102,7 @@ class TreeDownload {
  private:
   Status classify_file(const RemoteFile& file, std::vector<std::string>& online_paths) {
     using catalog::Locality;
-    const Result<bool> is_present = has_local_copy(get_local_path_(file.path), file);
+    const Result<bool> is_present = has_local_copy(session_.client, get_local_path_(file.path), file);
     if (is_present != false) {
       return batch_.run_transfer(file.path, file.size, [&](const auto&) { return is_present.map(std::logical_not()); });
     }

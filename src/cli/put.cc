@@ -72,19 +72,17 @@ Status make_directories(client::Client& client, const std::string& path) {
   return make_error(ErrorCode::not_a_directory, "{} is a file", path);
 }
 
-Result<bool> has_same_content(client::Client& client, const LocalFile& local, const File& file) {
-  const auto entry = FTA_TRY(find_entry(client, local.path));
-  if (!entry || entry->is_directory || entry->size != local.size || entry->locality == catalog::Locality::lost)
-    return false;
-  const Checksums checksums = FTA_TRY(compute_file_checksums(file, local.size));
-  return entry->adler32 == checksums.adler32 && entry->crc32c == checksums.crc32c;
+Result<bool> is_stored(client::Client& client, const std::string& path, const File& file) {
+  const auto entry = FTA_TRY(find_entry(client, path));
+  if (!entry || entry->locality == catalog::Locality::lost) return false;
+  return has_same_content(*entry, file);
 }
 
 // Returns false if `skips_identical` and the archive has the file.
 Result<bool> upload_file(client::Client& client, const LocalFile& local, bool may_replace, bool skips_identical,
                          const client::CallOptions& options, const std::function<void(int64_t)>& set_offset) {
   const File file = FTA_TRY(mark_as_local(File::open(local.local_path, O_RDONLY)));
-  if (skips_identical && FTA_TRY(has_same_content(client, local, file))) return false;
+  if (skips_identical && FTA_TRY(is_stored(client, local.path, file))) return false;
   std::error_code ignored;
   const auto modified_at = fs::last_write_time(local.local_path, ignored);
   client::Upload upload{.path = local.path, .size = local.size, .may_replace = may_replace};
@@ -104,7 +102,7 @@ Result<bool> upload_file(client::Client& client, const LocalFile& local, bool ma
   if (digest) return true;
   if (digest.error().code != ErrorCode::already_exists) return tl::unexpected(digest.error());
   return make_error(ErrorCode::already_exists, "{} already exists{}; --force replaces it", local.path,
-                    skips_identical ? " with other content" : "");
+                    skips_identical ? ", and its checksums do not match" : "");
 }
 
 Status wait_for_archive(const Session& session, const std::vector<LocalFile>& files) {

@@ -99,7 +99,9 @@ Status stage_files(const Session& session, const StageOptions& options) {
     return {};
   }));
   FTA_TRY(progress.report_outcome());
-  if (!session.is_json) fmt::print("{} online and pinned until `fta release`\n", format_count(file_count, "file"));
+  if (!session.is_json)
+    fmt::print("{} online and pinned until `fta release` or the end of the pin lifetime\n",
+               format_count(file_count, "file"));
   return {};
 }
 

@@ -13,6 +13,12 @@ Result<Checksums> compute_file_checksums(const File& file, int64_t size) {
   return checksums;
 }
 
+Result<bool> has_same_content(const catalog::Entry& entry, const File& file) {
+  if (!entry.crc32c || file.get_size() != entry.size) return false;
+  const Checksums checksums = FTA_TRY(compute_file_checksums(file, entry.size));
+  return checksums.adler32 == entry.adler32 && checksums.crc32c == entry.crc32c;
+}
+
 Status TransferBatch::run_transfer(const std::string& path, int64_t size, const Transfer& transfer) {
   const int slot_count = size >= kLargeFileBytes ? 1 : 0;
   {

@@ -21,7 +21,6 @@ struct TransferOptions {
 Status put_files(const Session& session, const TransferOptions& options);
 Status get_files(const Session& session, const TransferOptions& options);
 
-// Small edits often preserve the Adler-32 ("131" and "212"), so it never decides alone that a transfer is skipped.
 struct Checksums {
   uint32_t adler32 = kInitialAdler32;
   uint32_t crc32c = 0;
@@ -29,6 +28,10 @@ struct Checksums {
 
 // Covers the first `size` bytes.
 Result<Checksums> compute_file_checksums(const File& file, int64_t size);
+
+// `entry` comes from Client::get_entry. Small edits often preserve the Adler-32 ("131" and "212"), so this compares the
+// CRC32C too, and is false for an imported file, which has none.
+Result<bool> has_same_content(const catalog::Entry& entry, const File& file);
 
 // Runs the transfers of one command and counts them. Thread-safe.
 class TransferBatch {

@@ -27,7 +27,7 @@ Status walk_directories(const std::string& root, const DirectoryVisitor& visit) 
 }
 
 RemoteFile make_remote_file(std::string path, const catalog::Entry& entry) {
-  return {std::move(path), entry.file_id, entry.size, entry.adler32, entry.locality, entry.created_at_s};
+  return {std::move(path), entry.file_id, entry.size, entry.locality, entry.created_at_s};
 }
 
 }  // namespace

@@ -13,7 +13,6 @@ struct RemoteFile {
   std::string path;
   FileId file_id;
   int64_t size = 0;
-  uint32_t adler32 = 0;
   catalog::Locality locality = catalog::Locality::none;
   double created_at_s = 0;
 };

@@ -300,6 +300,15 @@ TEST_F(PolicyTest, ReservesSpaceForDetachedCopies) {
   EXPECT_THAT(decide_tapes(MountKind::write), IsEmpty());
 }
 
+TEST_F(PolicyTest, RepacksInTheSpaceThatDetachedCopiesLeave) {
+  add_drives(16);
+  catalog::TapeInfo& tape = add_written_tape();
+  delete_bytes(tape, 0.5, settings.reclaim_deadline_s);
+  tape.detached_bytes = 100;
+  add_scratch_tapes(1);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(1));
+}
+
 TEST_F(PolicyTest, StartsNoIngestMountOnTheSpaceOfNewRepacks) {
   add_drives(16);
   for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);

@@ -132,7 +132,7 @@ class RepackStarter {
     // Repacks that together outgrow the free space would all stall unfinished, for good. The margin is for
     // the unused ends of the target tapes.
     const int64_t own_free_bytes = get_repack_target_bytes(tape);
-    const int64_t margin_bytes = space.repacking_bytes > 0 ? space.max_capacity_bytes : 0;
+    const int64_t margin_bytes = space.repacking_bytes > space.detached_bytes ? space.max_capacity_bytes : 0;
     if (space.repacking_bytes + get_live_length(tape) + margin_bytes > space.free_bytes - own_free_bytes) return;
     space.free_bytes -= own_free_bytes;
     space.repacking_bytes += get_live_length(tape);
@@ -224,6 +224,7 @@ PoolSpace measure_pool_space(const PoolState& pool) {
   for (const TapeState* tape : pool.tapes) {
     space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
     total_bytes += tape->capacity_bytes;
+    space.detached_bytes += tape->detached_bytes;
     space.repacking_bytes += tape->detached_bytes;
     if (tape->is_repacking && !tape->is_disabled) {
       returning_bytes += tape->capacity_bytes;

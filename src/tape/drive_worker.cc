@@ -44,7 +44,8 @@ Status admit_tape(Mount& mount, bool will_write) {
     }
     spdlog::error("tape {} has lost the data after position {}: mount_id={}: {}", tape.name, finding.intact_length,
                   mount.order.mount_id, finding.detail);
-    FTA_TRY(mount.call_blocking_drive(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length}));
+    FTA_TRY(mount.call_blocking_drive(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length,
+                                                              finding.kind == Kind::unreadable}));
   }
   if (!will_write) return {};
   return make_error(finding.kind == Kind::other_tape ? ErrorCode::precondition_failed : ErrorCode::corrupt,

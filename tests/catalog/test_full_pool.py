@@ -5,8 +5,8 @@ def get_tape(catalog, tape_id):
     return catalog.require("list_tapes", library="", tape_id=tape_id, limit=1)[0]
 
 
-def report_loss(catalog, tape_id):
-    catalog.require("report_tape_loss", tape_id=tape_id, generation=1, intact_length=0)
+def report_loss(catalog, tape_id, **options):
+    catalog.require("report_tape_loss", tape_id=tape_id, generation=1, intact_length=0, **options)
 
 
 def list_copy_tapes(catalog, path):
@@ -82,3 +82,22 @@ def test_lost_copy_stays_if_it_is_the_last_source_of_its_file(catalog):
     catalog.maintain()
     assert list_copy_tapes(catalog, "/0") == ["L0-000001", "L1-000001"]
     catalog.delete("/0")
+
+
+def test_lost_copy_stays_if_the_other_is_on_a_disabled_tape(catalog):
+    archive_files(catalog, [(1, 4), (2, 5), (3, 6)])
+    catalog.query("UPDATE tapes SET is_disabled = true WHERE tape_id = 4")
+    report_loss(catalog, 1)
+    catalog.maintain()
+    assert list_copy_tapes(catalog, "/0") == ["L0-000001", "L1-000001"]
+
+
+def test_salvageable_copy_stays_until_its_file_is_on_disk(catalog):
+    file_ids = archive_files(catalog, [(1, 4), (2, 5), (3, 6)])
+    report_loss(catalog, 1, has_salvageable_data=True)
+    catalog.maintain()
+    assert not get_tape(catalog, 1)["is_scratch"]
+    catalog.publish(file_ids[0])
+    catalog.query("SELECT start_sweep(1)")
+    catalog.maintain()
+    assert get_tape(catalog, 1)["is_scratch"]

@@ -141,7 +141,9 @@ def test_edit_with_the_same_adler32_is_not_skipped(shared_cluster, tmp_path):
     cluster.run_fta("get", "-r", "/collision", copy)
     assert (copy / "run").read_bytes() == b"run=212"
 
+    download_time_ns = (copy / "run").stat().st_mtime_ns
     (copy / "run").write_bytes(b"run=131")
+    os.utime(copy / "run", ns=(download_time_ns, download_time_ns))
     cluster.run_fta("get", "-r", "/collision", copy)
     assert (copy / "run").read_bytes() == b"run=212"
 

@@ -110,7 +110,7 @@ END $$;
 
 -- Precondition: the files are locked. A lost segment normally stays on its tape until it is replaced, as a last resort
 -- for reads. A pool with no scratch tape may have no space for the replacement, so there it is detached to free the
--- tape, unless it is the file's last source.
+-- tape. Its file must be on disk, or, if the segment's bytes are gone anyway, have a healthy copy that can be read now.
 CREATE FUNCTION detach_lost_segments(tape tapes, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE detached record;
 BEGIN
@@ -119,7 +119,10 @@ BEGIN
   WITH updated AS (
     UPDATE segments SET tape_id = -tape_id, is_damaged = true
     WHERE file_id = ANY (file_ids) AND tape_id + 0 = tape.tape_id AND position + length > tape.intact_length
-          AND (SELECT is_on_disk OR healthy_copy_count > 0 FROM file_states WHERE file_id = segments.file_id)
+          AND (SELECT is_on_disk OR (NOT tape.has_salvageable_data AND (
+                        SELECT count(*) > 0 FROM tape_copies
+                        WHERE file_id = segments.file_id AND is_healthy AND get_read_cost(tape_id) < 900))
+               FROM file_states WHERE file_id = segments.file_id)
     RETURNING file_id, (SELECT size FROM files WHERE file_id = segments.file_id))
   SELECT array_agg(file_id) file_ids, array_agg(tape.tape_id) tape_ids, array_agg(size) sizes, sum(size) byte_count
   INTO detached FROM updated;
@@ -171,7 +174,7 @@ BEGIN
   tape_ids := ARRAY(SELECT tape_id FROM tapes WHERE live_file_count = 0 AND (is_repacking OR NOT is_scratch) FOR UPDATE SKIP LOCKED);
   -- The dead bytes and their age stay until the relabel is recorded.
   UPDATE tapes SET generation = generation + 1, end_position = 0, last_file_id = NULL, is_scratch = true, is_full = false,
-                   is_repacking = false, intact_length = NULL
+                   is_repacking = false, intact_length = NULL, has_salvageable_data = false
   WHERE tape_id = ANY (tape_ids) AND (SELECT true FROM mounts WHERE tape_id = tapes.tape_id) IS NULL
         AND (SELECT true FROM segments WHERE tape_id = tapes.tape_id LIMIT 1) IS NULL;
   GET DIAGNOSTICS reclaimed_count = ROW_COUNT;

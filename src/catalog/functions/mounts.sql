@@ -133,7 +133,8 @@ DECLARE new_length bigint := request->>'intact_length';
 BEGIN
   -- An old disk can hold deleted files that no total counts, so the tape is due for a relabel even if it is scratch.
   UPDATE tapes SET intact_length = new_length, is_repacking = true, tail_since_s = coalesce(tail_since_s, get_time()),
-                   oldest_delete_at_s = coalesce(oldest_delete_at_s, get_time())
+                   oldest_delete_at_s = coalesce(oldest_delete_at_s, get_time()),
+                   has_salvageable_data = has_salvageable_data OR request @> '{"has_salvageable_data": true}'
   WHERE tape_id = (request->>'tape_id')::int AND generation = (request->>'generation')::bigint
         AND new_length < coalesce(intact_length, end_position);
   IF FOUND THEN PERFORM start_sweep((request->>'tape_id')::int); END IF;

@@ -174,6 +174,7 @@ CREATE TABLE tapes (
   is_repacking boolean NOT NULL DEFAULT false,
   is_disabled boolean NOT NULL DEFAULT false,
   intact_length bigint,
+  has_salvageable_data boolean NOT NULL DEFAULT false,  -- See ReportTapeLoss.
   oldest_delete_at_s float8,
   tail_since_s float8,
   retry_at_s float8,
