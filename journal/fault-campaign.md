@@ -151,3 +151,45 @@ Both were read by someone other than their author.
 
 447637c then changed how long a PUT waits for the node list. Seeds 341 to 344 ran on it, started by that change's author:
 233 faults, 40,563 operations and no violation. The runs under load and on separate machines were not repeated.
+
+## Full pools
+
+**Problem.** No run filled a pool, so the reserve for repack had never met a fault. Every fourth seed now has 12 tapes a
+library, and a client that overfills the pools with live files and then deletes random ones. Dead bytes alone would not
+do: the busy paths are overwritten within seconds, so their tapes empty without a repack.
+
+Three of the first four seeds with faults stalled permanently. Each stall was examined in the running cluster, with
+`fta tape ls`, `queue ls` and `explain`. None lost data or gave a wrong answer.
+
+| Seed | State | Fix |
+|---|---|---|
+| 408 | An old library disk lost five tapes, the spare among them. A lost tape was reused only after its copies were rewritten elsewhere, so a pool that was 56% live had no free space. Its repair then held the buffer's repack space, which stopped the other pool too | e78bbab |
+| 416 | No tape was damaged. The last three jobs of the only repack were queued as ingest, which may not use the reserve. Their files were written as that repack began | e78bbab |
+| 420, after that fix | The rewrites of lost copies, which free no tape, shared the spare tape with a repack, so that the repack could not finish | 4429618 |
+| 456, 452 | An old disk cut short the tape that had the pool's last free space, and its intact prefix fits nowhere | None: a [documented limit](../docs/tape.md#faults) |
+
+The checker now adds a tape in that last state only, after 20 s. This relaxes the check; the product's maintainer set the
+condition, and `test_tape_operator.py` has the states that do not qualify. One tape drained the stalled cluster of seed
+456 in about 15 s. With faults of only the libraries and tape servers, 4 of 10 seeds needed a tape.
+
+The first filler uploaded and deleted in one thread. An upload with an unknown outcome is retried until it gets space, so
+it could have blocked the deletes that free that space. This was found by reading, and changed after the first two rows below.
+
+| Product | Seeds | Run | Faults | Operations | Result |
+|---|---|---|---|---|---|
+| 7da40aa | 404 | Full pools, no faults, 60 s | 0 | 14,185 | No violation |
+| 7da40aa | 408, 412, 416, 420 | Full pools | 193 | 43,195 | **408, 416 and 420 stalled.** 424 and 428 were stopped for the fix, 424 with no free space in a pool |
+| 7da40aa | 401 | The new closing probes, 30 s | 29 | 6,750 | No violation |
+| e78bbab | 408, 416, 420, 424, 428, 432 | Full pools | 342 | 64,088 | **420 stalled** |
+| 99482b0 | 436, 444, 448 | Full pools | 162 | 28,780 | No violation. 452 was stopped in the state of the documented limit |
+| 99482b0 | 441 | Under load 1 with `--faults`, 150 s | 14 | 25,079 | No violation |
+| 18cde32 | 456, 460, 464, 468 | Full pools, `--faults 'library\|tape'` | 208 | 82,469 | **456 stalled**: the documented limit |
+| 4429618 | 420, 452, 456, 472-496 (every fourth) | The same, with `fta tape add` | 528 | 168,540 | No violation; 5 tapes added in 4 seeds. A first start of three of them was stopped within a minute, to adapt the checker |
+| 9eeb185 | 402, 403, 405 | Default, 60 s | 110 | 15,505 | No violation |
+
+## Refused uploads under load
+
+Seed 321 had 30 refused puts with no known cause. Neither the replayer nor a node logs them, so `loaded_run.py` now samples
+each gateway's counter, and records when each fault ends. A `buffer-full` answer is a violation unless a buffer node's file
+system was full in the preceding 3 s, or fewer than two working nodes had space. The directory of seed 321 is gone, so its
+own refusals cannot be traced; it had the same faults.
