@@ -105,6 +105,7 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | A trace with `preload_capacity_bytes` 3e56 is undefined behaviour. Found after 220 s; the first 60 s found nothing | An unchecked conversion to `int64_t` | A range check | `Trace.ErrorNamesLineAndCause` |
 | TSan reports a thread leak when a buffer node stops while a peer is down | `_exit` comes between the end of a probe and its join | Not a defect: `src/apps/tsan_options.cc` turns that report off | |
 | TSan reports a race in `ASN1_STRING_cmp` between concurrent TLS handshakes | Both accesses are inside OpenSSL, whose atomics TSan cannot see | Taken as a false positive, and suppressed in the same file | |
+| A released file stays on disk: 14 of 30 runs under TSan, six at a time on eight cores | A release flags the replicas that exist. In the three clusters inspected, the remaining one was an unflagged copy that a restarted node had made | **Not fixed.** It is an ordinary cached replica, so no promise is broken; `docs/api.md` states it | `test_writer_backs_up_over_a_file_whose_source_fails`, when the copy is slow |
 | `replay --verify-all` verifies no file from tape in a slow build | It skipped files that were not yet archived when the trace ended | It waits for them | `test_every_operation` under TSan |
 | Requests fail with 500 while a program with other SQL functions starts, as in an upgrade. Found by accident, when a mutation test mixed two builds | A running statement loses the functions that the new program drops, and that internal error was not retried | It is retried | `test_requests_survive_the_replacement_of_the_functions` |
 
