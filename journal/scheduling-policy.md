@@ -252,15 +252,20 @@ capacity that they will free. Ingest gets no tape that would break this, and its
 20 stalls, and `churn` needs as many mounts as before. A second spare tape was tried too, and nearly doubled the mounts of
 `churn` (12,951 against 6,995), because early repacks start at twice the spare count.
 
-### Three more stalls, under faults
+### More stalls, under faults
 
-The checker then ran faults on pools of 12 tapes that were 56 to 75% live, and stalled them for good in three ways.
+The checker then ran faults on pools of 12 tapes that were 56 to 75% live, and stalled them permanently in four ways.
 
 | Stall | Cause | Fix |
 |---|---|---|
 | A repack never ends, with no damage (seed 416) | Its last files still lacked their other copy, so their rewrites were queued as ingest, which may not use the reserve | A job that replaces a copy is a repack job |
 | A library returns with an old disk, and five tapes are lost, the reserve among them (seed 408) | A lost tape was reused only after its copies had been rewritten elsewhere | With no scratch tape in the pool, lost copies leave their tape first |
 | The same, after that fix (seed 420) | The first fix deleted the segments, and with them their claim on the pool. A newly admitted repack and their rewrites then shared one tape | The segments stay, with a negated `tape_id`, and count as repack space |
+| A drive corrupts five copies during a repack (seed 604) | Their rewrites, which free no tape, filled the repack's only target | A claim defers such a rewrite unless the running repacks still fit. No repack starts without a margin while a mount holds such claims |
+
+A review of the detaching found two more defects. It could overwrite a copy that was only behind an unreadable label,
+or whose other copy was on a disabled tape. And a detached copy with no source kept the one-tape margin in force, which
+stopped every repack of the pool.
 
 Two other ways were considered, and not built. Queuing the repairs as ingest would keep them off the reserve, but their
 replicas would fill the buffer's repack space, which the repacks that they wait for need. Appending to the intact prefix

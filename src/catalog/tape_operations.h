@@ -140,7 +140,8 @@ struct ArchiveClaim {
 };
 
 // Claims jobs of one dataset, oldest first, and continues with further datasets while the claim is under min_bytes.
-// The first job is claimed even if it exceeds max_bytes. A job that exceeds the whole tape is deferred.
+// The first job is claimed even if it exceeds max_bytes. A job that exceeds the whole tape is deferred, and
+// so is the rewrite of a damaged copy whose space the running repacks need.
 //
 // The dataset is that of the queue's oldest job once this has waited max_bypass_s, or twice that in a library with
 // spare drives. Until then it is the one with the oldest job among the tape's last 8. If those have no job, the tape

@@ -309,6 +309,14 @@ TEST_F(PolicyTest, RepacksInTheSpaceThatDetachedCopiesLeave) {
   EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(1));
 }
 
+TEST_F(PolicyTest, StartsNoRepackOnTheOnlyTapeWhileCopiesAreRewrittenToIt) {
+  add_drives(16);
+  delete_bytes(add_written_tape(), 0.5, settings.reclaim_deadline_s);
+  add_mount(0, MountKind::write, add_written_tape(0.1).tape_id, 1);
+  view.drives[0].mount->is_repack = true;
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+}
+
 TEST_F(PolicyTest, StartsNoIngestMountOnTheSpaceOfNewRepacks) {
   add_drives(16);
   for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);

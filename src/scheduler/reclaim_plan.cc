@@ -129,10 +129,11 @@ class RepackStarter {
                                last_tape_->pool_id != tape.pool_id && last_tape_->live_bytes == tape.live_bytes;
     const int drive_count = state_.count_usable_drives(state_.pools.at(tape.pool_id));
     if (!is_other_copy && space.repacking_count >= drive_multiple * drive_count) return;
-    // Repacks that together outgrow the free space would all stall unfinished, for good. The margin is for
-    // the unused ends of the target tapes.
+    // Repacks that together outgrow the free space would all stall permanently. The margin is for the unused ends of
+    // the target tapes, and for the claims of a mount that is rewriting damaged copies.
     const int64_t own_free_bytes = get_repack_target_bytes(tape);
-    const int64_t margin_bytes = space.repacking_bytes > space.detached_bytes ? space.max_capacity_bytes : 0;
+    const bool has_other_rewrites = space.repacking_bytes > space.detached_bytes || space.has_repack_mount;
+    const int64_t margin_bytes = has_other_rewrites ? space.max_capacity_bytes : 0;
     if (space.repacking_bytes + get_live_length(tape) + margin_bytes > space.free_bytes - own_free_bytes) return;
     space.free_bytes -= own_free_bytes;
     space.repacking_bytes += get_live_length(tape);
@@ -224,6 +225,7 @@ PoolSpace measure_pool_space(const PoolState& pool) {
   for (const TapeState* tape : pool.tapes) {
     space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
     total_bytes += tape->capacity_bytes;
+    space.has_repack_mount |= tape->has_mount() && tape->drive->mount->is_repack;
     space.detached_bytes += tape->detached_bytes;
     space.repacking_bytes += tape->detached_bytes;
     if (tape->is_repacking && !tape->is_disabled) {

@@ -14,6 +14,7 @@ struct PoolSpace {
   int64_t free_bytes = 0;       // Without the tapes that have an ingest mount.
   int64_t repacking_bytes = 0;  // The tape space that the running repacks and the detached copies still need.
   int64_t detached_bytes = 0;   // The part for the detached copies, which can wait indefinitely for a source.
+  bool has_repack_mount = false;
   // The part of free_bytes that ingest must leave, so that those finish and any tape can be repacked afterwards.
   // spare_count alone does not ensure this: a spare can be small, disabled, or partly used by a repair.
   int64_t reserved_bytes = 0;

@@ -1,5 +1,7 @@
 """Repair and repack in a pool that has no space but its reserve."""
 
+import pytest
+
 
 def get_tape(catalog, tape_id):
     return catalog.require("list_tapes", library="", tape_id=tape_id, limit=1)[0]
@@ -101,3 +103,16 @@ def test_salvageable_copy_stays_until_its_file_is_on_disk(catalog):
     catalog.query("SELECT start_sweep(1)")
     catalog.maintain()
     assert get_tape(catalog, 1)["is_scratch"]
+
+
+@pytest.mark.parametrize("capacity_bytes, expected_paths", [(313, ["/0"]), (314, ["/0", "/1"])])
+def test_rewrite_of_a_damaged_copy_leaves_the_space_of_a_running_repack(catalog, capacity_bytes, expected_paths):
+    file_ids = archive_files(catalog, [(1, 4), (2, 5)])
+    # The repack needs 210 bytes, and the claim charges the damaged copy 104.
+    catalog.query("UPDATE tapes SET is_full = tape_id < 3, capacity_bytes = %s WHERE tape_id <= 3", capacity_bytes)
+    catalog.query("UPDATE segments SET is_damaged = true WHERE tape_id = 2")
+    catalog.require("repack_tapes", names=["L0-000001"])
+    for file_id in reversed(file_ids):
+        catalog.publish(file_id)
+    jobs = catalog.claim(catalog.mount(3, "write", is_repack=True))["jobs"]
+    assert sorted(job["path"] for job in jobs) == expected_paths

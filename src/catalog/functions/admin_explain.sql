@@ -17,6 +17,8 @@ BEGIN
       'writing', 'drive %s is writing it to tape %s', (SELECT name FROM drives WHERE drive_id = mount.drive_id),
       (SELECT name FROM tapes WHERE tape_id = mount.tape_id))
     WHEN (SELECT is_on_disk IS NOT TRUE FROM file_states WHERE file_id = job.file_id) THEN describe_wait('no_replica', 'no live buffer node has the file; see `fta node ls`')
+    WHEN job.retry_at_s IS NOT NULL AND job.attempt_count = 0
+    THEN describe_wait('no_tape', 'pool %s has no space for it that a repack does not need; see `fta tape add`', pool)
     WHEN job.retry_at_s IS NOT NULL THEN describe_wait(
       'deferred', 'reading it from the buffer failed %s times; it is queued again shortly', job.attempt_count::text)
     WHEN library_ids = '{}' THEN describe_wait('no_tape', 'pool %s has no writable tape that it fits on; see `fta tape add`', pool)

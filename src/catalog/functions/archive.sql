@@ -33,6 +33,27 @@ BEGIN
                WHERE kind = 'write' AND is_repack = is_repack_queue AND (SELECT pool_id FROM tapes WHERE tape_id = mounts.tape_id) = pool);
 END $$;
 
+-- True if the job replaces a damaged copy on a tape that stays in use, and so frees no tape.
+CREATE FUNCTION is_repair_job(id bigint, copy smallint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM tape_copies WHERE file_id = id AND copy_number = copy AND is_damaged AND NOT is_repacking);
+END $$;
+
+-- The bytes that further repair jobs can take and leave the pool's running repacks their space, without which they would
+-- never end. Across several tapes, one is the margin for their unused ends, as in the reclaim plan.
+CREATE FUNCTION get_repair_space(pool int) RETURNS float8 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  claimed_bytes float8 := (SELECT coalesce(sum(size), 0) FROM archive_jobs
+                           WHERE mount_id IS NOT NULL AND pool_id + 0 = pool AND is_repack AND is_repair_job(file_id, copy_number));
+BEGIN
+  RETURN (
+    SELECT CASE WHEN sum(needed_bytes) = 0 THEN 'infinity'::float8
+                ELSE greatest(max(free_bytes), sum(free_bytes) - max(capacity_bytes)) - sum(needed_bytes) - claimed_bytes END
+    FROM (SELECT capacity_bytes, CASE WHEN is_repacking OR is_full THEN 0 ELSE capacity_bytes - end_position END free_bytes,
+                 detached_bytes + is_repacking::int * end_position::float8 * live_bytes / greatest(1, live_bytes + dead_bytes) needed_bytes
+          FROM tapes WHERE pool_id = pool AND NOT is_disabled) spaces);
+END $$;
+
 CREATE FUNCTION claim_archive_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET enable_sort = off AS $$
 DECLARE
   mount mounts := lock_mount(request);
@@ -67,6 +88,8 @@ DECLARE
   job record;
   claimed_ids bigint[];
   job_bytes float8;
+  is_repair boolean;
+  repair_space_bytes float8;
 BEGIN
   IF mount.mount_id IS NULL THEN RETURN fail_fenced('mount'); END IF;
   -- A repeat waits for the first attempt, and then only returns its jobs.
@@ -97,16 +120,20 @@ BEGIN
       FETCH dataset_jobs INTO job;
       EXIT WHEN NOT FOUND;
       job_bytes := job.size * (1 + framing_ratio) + framing_bytes + 2 * octet_length(job.path);
+      is_repair := mount.is_repack AND is_repair_job(job.file_id, job.copy_number);
+      IF is_repair AND repair_space_bytes IS NULL THEN repair_space_bytes := get_repair_space(pool); END IF;
       IF job.path IS NULL THEN
         DELETE FROM archive_jobs WHERE file_id = job.file_id AND copy_number = job.copy_number;
         claimed_count := claimed_count + 1;  -- Bounds the transaction while a large delete is being purged.
-      ELSIF job_bytes > free_bytes AND job_bytes > blank_bytes THEN  -- It needs a larger tape, and must block no other job.
+      ELSIF (job_bytes > free_bytes AND job_bytes > blank_bytes)  -- It needs a larger tape, and must block no other job.
+            OR (is_repair AND job_bytes > repair_space_bytes) THEN
         UPDATE archive_jobs SET retry_at_s = get_time() + 10 WHERE file_id = job.file_id AND copy_number = job.copy_number;
         claimed_count := claimed_count + 1;
       ELSE
         is_complete := claimed_bytes > 0 AND claimed_bytes + job.size > max_bytes;
         EXIT WHEN is_complete;
         free_bytes := free_bytes - job_bytes;
+        IF is_repair THEN repair_space_bytes := repair_space_bytes - job_bytes; END IF;
         is_tape_full := free_bytes < 0;
         IF NOT is_tape_full THEN
           claimed_ids := claimed_ids || job.file_id;

@@ -110,7 +110,7 @@ END $$;
 
 -- Precondition: the files are locked. A lost segment normally stays on its tape until it is replaced, as a last resort
 -- for reads. A pool with no scratch tape may have no space for the replacement, so there it is detached to free the
--- tape. Its file must be on disk, or, if the segment's bytes are gone anyway, have a healthy copy that can be read now.
+-- tape. Its file must be on disk, or, if the segment's bytes are absent, have a healthy copy that can be read now.
 CREATE FUNCTION detach_lost_segments(tape tapes, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE detached record;
 BEGIN
