@@ -238,3 +238,11 @@ def test_tape_of_an_expired_server_is_avoided_at_first(catalog, has_begun, activ
     catalog.query("UPDATE drives SET loaded_tape_id = NULL, activity = %s", activity)
     catalog.require("expire_node", term=catalog.term, node_id=catalog.servers[0]["node_id"], heartbeat_count=1)
     assert catalog.query("SELECT tape_id FROM tapes WHERE retry_at_s > failed_at_s") == [(2,)]
+
+
+def test_repair_copy_that_arrives_after_the_eviction_of_its_file_is_evicted(catalog):
+    file_id = catalog.put("/a")
+    catalog.archive()
+    catalog.evict_all()
+    catalog.publish(file_id)
+    assert catalog.require("get_replica_states", **catalog.build_eviction(0)) == ["eviction_requested"]

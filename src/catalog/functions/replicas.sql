@@ -91,7 +91,8 @@ BEGIN
   RETURN '{}';
 END $$;
 
--- A replica that is not recorded, because its file is deleted or already on the node, gets the order to unlink it.
+-- A replica that is not recorded, because its file is deleted or already on the node, gets the order to unlink it. One
+-- that nothing needs any more is to be evicted, or a slow repair copy would undo a release.
 CREATE FUNCTION publish_replica_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
   node int := lock_incarnation(requests->0);  -- A batch comes from one process.
@@ -105,8 +106,10 @@ BEGIN
     FROM ROWS FROM (jsonb_to_recordset(requests) AS (file_id bigint, replica_id bigint, size bigint, adler32 bigint))
          WITH ORDINALITY offer, select_path(offer.file_id)
   ), added AS (
-    INSERT INTO replicas (file_id, replica_id, node_id)
-    SELECT DISTINCT ON (file_id) file_id, replica_id, node FROM offers
+    INSERT INTO replicas (file_id, replica_id, node_id, is_eviction_requested)
+    SELECT DISTINCT ON (file_id) file_id, replica_id, node,
+           (SELECT NOT has_recall_job AND is_archived AND is_waiting IS NULL FROM file_states WHERE file_id = offers.file_id)
+    FROM offers
     WHERE is_valid AND is_live AND (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND node_id + 0 = node)
     RETURNING replica_id
   ), notices AS (
