@@ -105,7 +105,7 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | A trace with `preload_capacity_bytes` 3e56 is undefined behaviour. Found after 220 s; the first 60 s found nothing | An unchecked conversion to `int64_t` | A range check | `Trace.ErrorNamesLineAndCause` |
 | TSan reports a thread leak when a buffer node stops while a peer is down | `_exit` comes between the end of a probe and its join | Not a defect: `src/apps/tsan_options.cc` turns that report off | |
 | TSan reports a race in `ASN1_STRING_cmp` between concurrent TLS handshakes | Both accesses are inside OpenSSL, whose atomics TSan cannot see | Taken as a false positive, and suppressed in the same file | |
-| A released file stays on disk: 14 of 30 runs under TSan, six at a time on eight cores | A release flags the replicas that exist. In the three clusters inspected, the remaining one was an unflagged copy that a restarted node had made | **Not fixed.** It is an ordinary cached replica, so no promise is broken; `docs/api.md` states it | `test_writer_backs_up_over_a_file_whose_source_fails`, when the copy is slow |
+| A released file stays on disk: 14 of 30 runs under TSan, six at a time on eight cores | A release flags the replicas that exist. In the three clusters inspected, the remaining one was an unflagged copy that a restarted node had made | A replica that is published for an archived file with no recall job or stage request is flagged too | `test_repair_copy_that_arrives_after_the_eviction_of_its_file_is_evicted` |
 | `replay --verify-all` verifies no file from tape in a slow build | It skipped files that were not yet archived when the trace ended | It waits for them | `test_every_operation` under TSan |
 | Requests fail with 500 while a program with other SQL functions starts, as in an upgrade. Found by accident, when a mutation test mixed two builds | A running statement loses the functions that the new program drops, and that internal error was not retried | It is retried | `test_requests_survive_the_replacement_of_the_functions` |
 
@@ -114,3 +114,10 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | On tapes that are 80% live, all tape writes stop after 15 minutes, the buffer fills and every PUT gets 507 | Inferred from the code; see [soak.md](soak.md). Repacks were admitted against space that ingest mounts then filled, and by payload without framing. Several half-finished repacks then held no target, and ingest waited for them | Admission leaves out tapes with an ingest mount, counts framing, and keeps one tape of margin for concurrent repacks. No ingest mount starts in the tick that starts a repack | `DoesNotCountTheTapesOfIngestMountsAsRepackSpace`, `CountsFramingAsRepackSpace`, `StartsNoIngestMountOnTheSpaceOfNewRepacks` |
+
+## Found by review, and with full pools
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `put -r` skips an older local file with other content. `get` keeps the content of another file (2 of 6 attempts) | Both compared size, Adler-32 and a time. Small files often share an Adler-32, and files of one commit share their time | The catalog stores each upload's CRC32C, and both commands compare it | `test_edit_with_the_same_adler32_is_not_skipped` |
+| A pool with no scratch tape stalls permanently (seeds 408, 416, 420 and 604) | Four causes; see [scheduling-policy.md](scheduling-policy.md#more-stalls-under-faults) | There | `tests/catalog/test_full_pool.py` |
