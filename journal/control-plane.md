@@ -88,7 +88,56 @@ then 80% idle and reading 43 MB/s, with one thread waiting for a file read. Conc
 
 ## Hot tapes
 
-With half the jobs on ten tapes, the other drives' p10 and median rates were within 1% of the reference in one run, and the
-minimum 6% lower. In the last run the total was 6% lower, and the drives 11 to 18% lower, against a reference of only 28
-mounts: at 12,000 files/s most mounts end inside the window. The cause of the 6% was not profiled. The runs follow each other
-on one catalog, so a comparison in alternating order, with a shorter window, is still needed.
+With half the jobs on ten tapes, the other drives were within 1 to 6% of the reference in one run, and 11 to 18% below it in
+the next. That comparison was unsound: at 12,000 files/s most mounts ended inside the window, so the reference had 28
+mounts, which shared the cluster with fewer reading drives. Drive rates now cover the first third of the window.
+
+Median files/s of an ordinary drive, in alternating runs on one cluster each, with 390 to 400 such mounts (320 at *):
+
+| Cluster, jobs queued | Limited by | Even | Skewed | Means |
+|---|---|---|---|---|
+| 16 cores, 2 million | Not determined | 39.1, 36.9 | 35.1, 36.2 | -6% |
+| The same with the primary alone on 8, 1 million | Not determined | 23.4, 25.9 | 24.3, 26.1 | +2% |
+| Two 4-core VMs, 1 million | CPU of the buffer and tape nodes' VM | 4.5, 4.4, 4.8*, 6.5 | 4.7, 5.9, 3.6, 5.3 | -3% |
+| Seven VMs, 5 million | Kernel time of the buffer nodes, as the busiest resource | 29.1, 26.7 | 23.4, 23.6 | **-16%** |
+
+Two further runs of the second row (skewed 21.5, then even 11.5) are left out, because other work had filled the machine.
+In the first three rows a hot drive runs at the others' rate, within 8%, so it takes no larger share.
+
+The profiles show no cost of a long queue. Catalog time in the window, from `track_functions`:
+
+| | 16 cores: even; skewed | Seven VMs: even; skewed |
+|---|---|---|
+| All functions, s | 51.3, 50.1; 52.5, 51.9 | 51.5; 43.6 |
+| `publish_replica_batch`, s | 24.8, 24.6; 25.5, 26.4 | 24.4; 20.8 |
+| `get_recall_jobs`, ms a call | 2.7, 2.7; 2.7, 2.6 | 2.7; 2.2 |
+
+No other function appeared; in particular the suspected reroutes of hot tapes did not.
+
+**The last row's difference is not explained.** No hot tape was even mounted in those runs: they were queued last, and older
+queues took all drives. (They are now queued first.) So the tape servers and buffer nodes got the same kind of requests in both,
+and the catalog, a third idle, did less work in proportion. The buffer nodes used 44 to 63% of their CPU in the kernel in both,
+for fewer files in the skewed runs. The hosts took up to 21% of a VM's time in these windows. Noise would fit, but two runs of each
+cannot show that, and a run with the hot tapes mounted was not completed there. The product was not changed.
+
+## Periodic queries and clock steps
+
+`get_index_statement` takes 1.3 to 2.5 ms, and 13 to 16 ms when a backend first plans it. Every 5 s, that is at most 0.3% of
+a core, so it stays.
+
+`lower_future_times` now repairs every stored timer after a backward clock step; `resume_deferred` and `get_purge_lag` have no
+rule of their own. A delete from the future has no lag, so the second purge thread joins later. `ClusterState::get_age_s`
+remains, because the alternative is to rewrite the creation times of millions of jobs.
+
+## Earlier figures
+
+| Seven VMs, one run each | The per-file code of `baseline` | After this entry's changes and the tick's |
+|---|---|---|
+| Queue 5 million recalls | 85 s | 56 s |
+| Recalls a second with 5 million; 500,000 queued | 5,175; 5,580 | 12,242; 12,209 |
+| Mount decision p99; takeover | 200-500 ms; 4.9 s | 43 ms; 3.5 s |
+| PUTs archived a second | 1,973 for 1 minute | 2,778 for 10 |
+| Directory purged; PUT and GET p99 meanwhile | 127 s; 478, 115 ms | 190 s; 59, 38 ms |
+
+The first run with 50 million files, on two 8-core VMs and with two purge threads, gave 6,026 lookups/s, 70 s to queue, 137 s to
+purge the directory and 26 s for the listed paths, with a PUT and GET p99 of 43 and 35 ms against 20 and 15.

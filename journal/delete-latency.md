@@ -47,11 +47,52 @@ second purge thread joins once the purge is 180 s behind, which protects the 300
 
 Pacing by commit latency was planned and not built. One thread is already a duty cycle, since it idles during each commit.
 
+## The listed paths
+
+GET was then still 2.1 times the quiet value, with the catalog at 80% CPU while the requests ran. That reproduces on one
+machine when the primary has four cores of its own. They were 96 to 98% busy, and samples of `pg_stat_activity` showed the
+gateways' backends running or in `SyncRep`, and rarely behind a lock. Three deletes, the purge and vacuum each want a core.
+
+1.5 million paths of 3 million, three members, the variants in turn. The other cores of the machine were busy. The quiet
+GET p99 was 9 to 10 ms in the first row, 11 to 12 in the last, and 8 to 19 in the others.
+
+| Variant | GET p99 during the requests, ms | Until purged | Acknowledged, s |
+|---|---|---|---|
+| Before | 56, 54, 60 | 38, 36, 41 | 10.0, 10.0, 10.1 |
+| One statement for each directory, not each path | 52, 40, 49 | 36, 27, 31 | 6.6, 5.3, 5.6 |
+| That, and one long list at a time | 58, 36, 39 | 37, 26, 31 | 10.8, 9.1, 10.7 |
+| That, but only the purge waits for the lists | 32, 38, 65 | 33, 26, 34 | 5.4, 4.8, 5.4 |
+| All three (chosen) | 19, 23, 18 | 25, 22, 21 | 9.0, 8.2, 8.2 |
+
+The first guess was that cheaper deletes would do. They only shorten the overload. Neither limit helps much alone; together
+they leave one bulk transaction running, as during a directory's purge. Smaller batches are not possible, because a request is
+atomic. The purge waits for at most 60 s, so that a stream of lists cannot stop it. It ends 4 to 7 s later than before.
+
+The cost is throughput: long lists from all clients together run at about 150,000 paths a second, on any number of cores.
+
+On the seven VMs, 5 million paths were acknowledged in 37 s in both of two runs. Neither gave valid latencies. In one, an
+aborted measure had left 7.5 million recalls queued and the drives down: PUT and GET had 105 and 57 ms during the requests,
+against 46 and 33. In the other, the hosts took 38 to 52% of two VMs' CPU time, and the quiet p99 (184 and 133 ms) exceeded
+that during the requests (134 and 102). The full-size figures in docs/performance.md are therefore from one machine.
+
+### Absent paths
+
+Each absent path had walked from the root to insert its placeholder. Now one statement inserts those of a directory, and
+a placeholder for an absent directory covers everything in it. Three rolled-back calls each, in ms:
+
+| 50,000 paths in 50 directories | Before | After |
+|---|---|---|
+| All exist (six calls) | 402-647 | 380-460 |
+| Half are absent | 1,300-1,523 | 500-618 |
+| All but one are absent | 1,676-1,832 | 586-631 |
+| Their directories are absent too | 2,709-2,732 | 191-195 |
+| For comparison, 2,000 files in 2,000 directories | 54-112 | 77-153 |
+
+Checking the absent paths in one snapshot, without placeholders, would not be linearizable: a PUT to one of them could be
+acknowledged after the check, and a later GET still read a file whose delete has not committed.
+
 ## What remains
 
-- **GET during the listed delete** is 2.1 times the quiet value, and PUT 1.95 times. For its first 29 s the three clients
-  each keep a backend busy, and the catalog runs at 80% CPU. Afterwards it runs at 50%, as during the directory's delete.
-  Slowing those clients would use the spare half of the 60 s target; that was not tried.
+- **A primary with four cores** has a GET p99 of 1.8 to 2.1 times the quiet value until the purge ends.
 - **The postponed repack** runs after the purge, and the p99 is then 99 and 70 ms. That window also held the last 3 s of an
   index rebuild. Files of 100 bytes are the worst case: the same drives move a few real files a second.
-- **On one machine,** with two purge threads, GET was 2.1 to 2.7 times the quiet value. One thread was not measured there.

@@ -25,6 +25,8 @@ machine that drops packets still misses the target.
 
 On one machine, where no packet is lost, the code changes alone took the p99 from over 200 ms to 24 to 30 ms.
 
+Later runs on seven VMs had a p99 of 41 and 37 ms, and of 80 and 66 ms with `track_functions` on; the view was then 70 and 63.
+
 ## Why the tick may skip the standby
 
 The leader tells no client anything and destroys nothing. A mount order takes effect when a tape server reads it, in a
