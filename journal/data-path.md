@@ -72,6 +72,19 @@ differences into ext4 are within the noise. A second
 thread, even one that keeps its block in its own core's cache, gains nothing over the smaller block: `pwrite` alone runs at
 about 2.1 GB/s. In the gateway it gave `fta put` 0.80 GB/s against 0.76, and the kernel's send buffer gave 0.87.
 
+Alternating runs of `--scenarios cli --scale 0.5` then checked the smaller block, in GB/s:
+
+| Versions | `fta get` | `fta put` |
+|---|---|---|
+| `7da40aa`: 512 KiB both ways | 1.33, 1.58, 1.47, 1.49, 1.54 | 0.95, 1.21, 1.16, 1.13, 1.19 |
+| `3cab85f`: 256 KiB both ways, and a CRC32C of each upload | 1.54, 1.67, 1.58, 1.38, 1.57 | 0.78, 0.98, 0.97, 1.07, 1.06 |
+| `3cab85f`, on another VM | 1.46, 1.52, 1.33, 1.19, 1.24, 1.35 | 0.89, 0.91, 0.88, 0.90, 0.93, 0.87 |
+| The same with uploads in 512 KiB: kept | 1.64, 1.45, 1.35, 1.25, 1.46, 1.59 | 1.21, 1.14, 0.92, 0.93, 1.01, 0.93 |
+
+**The download's gain is not confirmed:** its median is 6% higher, inside the old range, and the old version was itself
+back at 1.49. Sharing the constant cost the upload 8%, so it has its own again. The CRC32C may account for the rest of
+the upload's 15%; it was not timed by itself.
+
 ## Writes
 
 | Change, by itself | Before | After | Kept |
@@ -197,3 +210,20 @@ quarter is `fdatasync`. PostgreSQL's time follows the number of batches: 2.9 ms 
 256 jobs come too near to a limit of 1,024 file descriptors. The gain of one gateway is within the noise with three
 gateways; it is kept because rotation over hundreds would leave one file per batch. With the drives archiving on the same
 cores, the one final pair showed almost no gain: 8.6 against 8.3 s.
+
+## Before and after
+
+`b34f50a` alternated with the code after the changes above, but before the download's smaller block.
+
+| Measure | `b34f50a` | After |
+|---|---|---|
+| 32 cores on a busy host: ingest of 8 streams, GB/s | 0.57, 0.66, 1.00 (121, 106, 123% of `fio` on a quiet host) | 0.57, 0.49, 0.47 |
+| CPU-s per GB stored | 1.22, 1.02, 0.94 | 1.05, 0.96, 0.87 |
+| GET from disk: GB/s; CPU-s/GB | 3.4, 3.4, 4.1; 0.77, 0.79, 0.63 | 3.0, 3.4, 3.3; 0.84, 0.71, 0.70 |
+| GET from the page cache | 7.8, 10.4, 13.0; 0.66, 0.64, 0.55 | 4.9, 12.6, 13.7; 0.68, 0.51, 0.49 |
+| `fta put`; `fta get` of 3 GB | 0.90, 0.76, 0.91; 1.09, 1.28, 1.64 | 0.82, 0.70, 0.71; 1.41, 1.43, 1.37 |
+| 8 cores: a drive writes 1 GB files; 10 MB files, % | 95.6, 97.5, 96.8; 96.9, 96.9, 96.6 | 98.1, 98.2, 97.6; 98.1, 97.5, 97.5 |
+| It reads them | 97.7, 96.6, 97.2; 96.3, 95.9, 96.4 | 97.8, 98.3, 96.7; 96.2, 96.8, 96.0 |
+| `fta put` to a RAM disk | 0.88 | 1.28 |
+
+The same reads reach 98.6 to 99.4% on an idle 32-core VM.

@@ -271,3 +271,19 @@ Two other ways were considered, and not built. Queuing the repairs as ingest wou
 replicas would fill the buffer's repack space, which the repacks that they wait for need. Appending to the intact prefix
 of a lost tape would need no space at all, but the catalog does not know the last trailer of that prefix, which the check at
 each mount compares. So a pool can still wait for `fta tape add`, if a lost tape's intact prefix fits nowhere else.
+
+## Real runs before dataset placement
+
+Archive, interactive and campaign p99 on 8-core VMs, one figure per seed. All but the first met the gates.
+
+| Load | Archive | Interactive | Campaign | Reclaim delay |
+|---|---|---|---|---|
+| 5.5 | 29 | 47 | 148 | |
+| 5.25 | 25/24/26 | 39/37/40 | 114/99/109 | |
+| 5 | 23/22/26 | 34/35/38 | 82/76/82 | |
+| 4.5; 4 | 20; 20 | 29; 29 | 51; 50 | |
+| 5, faults | 27/26/27 | 43/42/36 | 94/93/83 | |
+| 3, 600 s deadline | 24/22/25 | 36/34/34 | 99/88/100 | 456/492/593 |
+| 2, 600 s deadline | 21/21/21 | 31/30/30 | 63/66/54 | 502/491/506 |
+
+With placement, load 5.25 has about 2 s more interactive p99 and 8 s more campaign p99, on other seeds.
