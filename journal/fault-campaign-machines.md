@@ -102,3 +102,21 @@ schedule succeeded.
 |---|---|---|---|---|
 | 330-332 | 88 | 6, 4 | 40,163 | No violation |
 | 333-335 | 94 | 6, 4 | 41,498 | No violation |
+
+## With full pools
+
+The layout is that of the second series. Its scripts were rewritten from the description above, so the times of the
+outside schedule differ. The third cluster of each round has 12 tapes a library and `record --fill-pools`; 91 to 145 of
+its status samples had the alarm for a pool without a scratch tape. Each round ran once.
+
+| Product | Seeds | Faults | Of these: power losses, partitions | Operations | Result |
+|---|---|---|---|---|---|
+| 99482b0 | 450-452 | 94 | 6, 4 | 41,015 | No violation |
+| 9769569 | 630-632 | 91 | 6, 4 | 37,085 | No violation |
+| 9769569 | 633-635 | 87 | 6, 4 | 39,376 | No violation |
+| 3cab85f | 750-752 | 85 | 6, 4 | 47,225 | No violation |
+| 3cab85f | 753-755 | 88 | 6, 4 | 49,584 | No violation |
+
+A rehearsal of the scripts on one machine (7da40aa, seeds 440-442, 45 s, 2 faults, 18,983 operations) **stalled** in the
+cluster with full pools. Its status resembled that of [seed 416](fault-campaign.md#full-pools), and it was not examined
+further. These rounds damage no tape, which all other stalls needed.

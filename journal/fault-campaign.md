@@ -166,11 +166,12 @@ Three of the first four seeds with faults stalled permanently. Each stall was ex
 | 408 | An old library disk lost five tapes, the spare among them. A lost tape was reused only after its copies were rewritten elsewhere, so a pool that was 56% live had no free space. Its repair then held the buffer's repack space, which stopped the other pool too | e78bbab |
 | 416 | No tape was damaged. The last three jobs of the only repack were queued as ingest, which may not use the reserve. Their files were written as that repack began | e78bbab |
 | 420, after that fix | The rewrites of lost copies, which free no tape, shared the spare tape with a repack, so that the repack could not finish | 4429618 |
+| 604, on 9769569 | Corrupt writes damaged five copies on a tape that was not lost. Their rewrites, identified by count and time, took the space of a running repack | 3cab85f |
 | 456, 452 | An old disk cut short the tape that had the pool's last free space, and its intact prefix fits nowhere | None: a [documented limit](../docs/tape.md#faults) |
 
-The checker now adds a tape in that last state only, after 20 s. This relaxes the check; the product's maintainer set the
-condition, and `test_tape_operator.py` has the states that do not qualify. One tape drained the stalled cluster of seed
-456 in about 15 s. With faults of only the libraries and tape servers, 4 of 10 seeds needed a tape.
+The checker now adds a tape in that last state only, after 20 s. This relaxes the check. The condition is that of the
+documentation, and `test_tape_operator.py` has the states that do not qualify. One tape drained the stalled cluster of seed
+456 in about 15 s. With faults of only the libraries and tape servers, 7 of 13 seeds needed a tape.
 
 The first filler uploaded and deleted in one thread. An upload with an unknown outcome is retried until it gets space, so
 it could have blocked the deletes that free that space. This was found by reading, and changed after the first two rows below.
@@ -186,6 +187,7 @@ it could have blocked the deletes that free that space. This was found by readin
 | 18cde32 | 456, 460, 464, 468 | Full pools, `--faults 'library\|tape'` | 208 | 82,469 | **456 stalled**: the documented limit |
 | 4429618 | 420, 452, 456, 472-496 (every fourth) | The same, with `fta tape add` | 528 | 168,540 | No violation; 5 tapes added in 4 seeds. A first start of three of them was stopped within a minute, to adapt the checker |
 | 9eeb185 | 402, 403, 405 | Default, 60 s | 110 | 15,505 | No violation |
+| 9aaf3e7 | 500, 504, 508 | Full pools, `--faults 'library\|tape'` | 158 | 58,861 | No violation; one tape added in each |
 
 ## Refused uploads under load
 
@@ -193,3 +195,33 @@ Seed 321 had 30 refused puts with no known cause. Neither the replayer nor a nod
 each gateway's counter, and records when each fault ends. A `buffer-full` answer is a violation unless a buffer node's file
 system was full in the preceding 3 s, or fewer than two working nodes had space. The directory of seed 321 is gone, so its
 own refusals cannot be traced; it had the same faults.
+
+| Seed | Replayer's refused first attempts | `buffer-full` answers, with retries and the checker's own | Cause |
+|---|---|---|---|
+| 441 (load 1) | 4 | 56 | An injected full file system |
+| 621 | 714 | 193 | The same |
+| | | 3,186 | The buffer was full for 7 s near the end of the trace. The faults and the overloaded machine had left 436 MB unarchived, in two replicas, on 1,052 MB |
+| 741 | 55 | 194 | An injected full file system; 194 of them in the probe that fills three of the four buffer disks at once |
+
+The documents allow all of these. The checker's own 504 and `too-few-nodes` answers all fell within 3 s of a fault.
+
+## The final check
+
+Test build, clusters on tmpfs, 6 to 9 at a time beside the run under load, on 28 cores of a machine whose load average was
+about 70 to 200. Each seed ran once on each commit, and the checker was the same for both.
+
+| Product | Seeds | Run | Faults | Operations | Result |
+|---|---|---|---|---|---|
+| 9769569 | 601-620, 622-625 | Default; 6 with full pools | 1,178 | 156,467 | **604 stalled** (above). A tape was added in 608, 616, 620 and 624 |
+| 9769569 | 621 | Under load 5.25 with `--faults` | 47 | 24,072 | No violation |
+| 3cab85f | 604, 701-722, 724, 728, 732 | Default; 9 with full pools | 1,706 | 335,556 | No violation. One tape was added in 728, and two in 708 |
+| 3cab85f | 741 | Under load 5.25 with `--faults` | 61 | 57,064 | No violation |
+
+Seed 604 also reported one `copy_not_on_tape`. The checker's parser stops at the first corrupt segment, which the stalled
+pool had never reclaimed; the deep audit was clean. A seed does not fix the interleaving, so the second run of 604 is weak
+evidence for its fix. Three successive versions stalled on full pools, so the next campaign should concentrate there.
+
+The replayer found no violation and no unfinished work in either run. With the checker's faults added both missed the gates:
+p99 waits of 93 and 73 s for archiving (limit 50), 154 and 134 s for interactive recalls (65), and 367 and 360 s for
+campaigns (170); 621 also 22 s for puts (21). Seed 321 had 59, 83 and 325 s. The faults and the machine's load differ between
+these runs, so they do not compare the commits.
