@@ -51,3 +51,21 @@ unfinished operation, and left 1.2 to 1.5 GB of dead bytes.
 
 There is again no overall gain. In all six pairs the interactive p50 is lower, by 0.8 to 1.9 s, and the campaign p99 is
 higher, by 0.6 to 7.3 s, with 2 to 48 more mounts. The interactive p99 has no consistent direction.
+
+## 67d1877, with dataset placement
+
+The same trace options with `--skip-reclaim`, on one otherwise idle 32-core AMD EPYC VM; the rows are in the order run.
+Every run met the gates, with no violation, no refused put and no unfinished operation, and left 1.4 to 1.5 GB of dead bytes.
+The host withheld 187 CPU-seconds in the third run and 51 in the second.
+
+| Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Mounts | Makespan | CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| 94 | baseline | 22.0 | 36.9 | 87.3 | 22.1 | 0.04 | 1,396 | 243.1 | 1,313 |
+| 94 | 67d1877 | 21.3 | 37.6 | 93.1 | 22.5 | 0.04 | 1,427 | 246.8 | 1,309 |
+| 95 | baseline | 20.5 | 36.4 | 76.4 | 22.1 | 0.05 | 1,315 | 220.9 | 1,308 |
+| 95 | 67d1877 | 19.8 | 35.9 | 80.0 | 22.1 | 0.02 | 1,319 | 219.0 | 1,192 |
+| 96 | baseline | 23.3 | 38.6 | 91.7 | 23.0 | 0.02 | 1,420 | 233.9 | 1,315 |
+| 96 | 67d1877 | 21.3 | 37.5 | 101.0 | 24.0 | 0.02 | 1,446 | 234.9 | 1,199 |
+
+The waits show no overall gain: the interactive p50 is 0.7 to 2.0 s lower, and the campaign p99 3.6 to 9.3 s higher. CPU
+time is 9% lower in two of the three pairs.

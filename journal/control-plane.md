@@ -120,6 +120,21 @@ and the catalog, a third idle, did less work in proportion. The buffer nodes use
 for fewer files in the skewed runs. The hosts took up to 21% of a VM's time in these windows. Noise would fit, but two runs of each
 cannot show that, and a run with the hot tapes mounted was not completed there. The product was not changed.
 
+With the hot tapes queued first, `3cab85f` then ran at full counts on one 32-core machine: three members, 10 million files
+on one disk, 5 million jobs, and two soak runs beside it. Files/s, in the order run:
+
+| Run | Ordinary drives: minimum, p10, median | Hot drives: median | Total | Decision p99, ms |
+|---|---|---|---|---|
+| Even | 4.5, 7.2, 9.7 | | 4,124 | 53 |
+| Skewed | 6.0, 8.8, 10.9 | 11.0 | 4,698 | 45 |
+| Skewed | 9.1, 12.2, 17.3 | 17.3 | 6,777 | 34 |
+| Even | 12.0, 15.4, 18.9 | | 7,420 | 43 |
+| Even | 10.5, 12.4, 15.1 | | 6,328 | 41 |
+| Skewed | 12.5, 16.5, 19.0 | 19.5 | 7,189 | 31 |
+
+All ten hot tapes were read throughout, at the others' rate. The ordinary drives' mean is 8% higher with them, which is
+less than the spread between equal runs. So no slowdown shows, but one of 10% could hide in that spread.
+
 ## Periodic queries and clock steps
 
 `get_index_statement` takes 1.3 to 2.5 ms, and 13 to 16 ms when a backend first plans it. Every 5 s, that is at most 0.3% of
