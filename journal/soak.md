@@ -82,3 +82,23 @@ samples of that run, so the original is back.
 the per-index criterion, and its samples pass the original for every table. By quarter, dead bytes peaked at 349, 382, 388
 and 386 MB, and the indexes of `segments` at 1.94, 1.96, 1.97 and 1.97 MB. No delete waited over 218 s. The largest etcd, which now
 compacts every minute, had 33, 36, 38 and 39 MB: within its limit, and rising more slowly, but not shown to be level.
+
+## 3cab85f: the criterion fails on single samples
+
+3cab85f ran for 30 minutes (seed 8), and 9769569 for 60 (seed 7), both beside other load. A 30-minute run of 9769569 was
+stopped after 16 minutes, when the code changed. They wrote 46,336 and 83,912 files with no retried request, their deep
+audits were clean, dead bytes peaked at 377 to 401 MB after the first quarter, and no delete waited over 219 s.
+**Both runs failed the memory criterion,** which compares the peaks of the last two quarters:
+
+| Process | Median in each quarter, MB | The three highest samples of the last |
+|---|---|---|
+| Seed 8: a standby's PostgreSQL | 17.3, 17.4, 17.4, 17.4 | 17.4, 17.4, 21.2 |
+| Seed 8: a tape server | 20.4, 24.1, 25.5, 25.1 | 26.9, 27.2, 35.2 |
+| Seed 7: a standby's PostgreSQL | 17.2, 17.2, 17.2, 17.2 | 17.2, 17.2, 21.5 |
+
+Each failure is one sample, of 79 or 148, after which the value returns. A short-lived backend and a burst of transfer
+buffers would explain them; neither was traced. That is not growth, but the criterion has not been changed, and the soak has
+not been repeated. A criterion on medians would need an independent review and a new run.
+
+etcd does level off in the longer run: the three members' peaks in the last two quarters were 42.5 and 42.9, 38.2 and 38.1,
+and 39.4 and 39.4 MB.
