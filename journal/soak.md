@@ -102,3 +102,9 @@ not been repeated. A criterion on medians would need an independent review and a
 
 etcd does level off in the longer run: the three members' peaks in the last two quarters were 42.5 and 42.9, 38.2 and 38.1,
 and 39.4 and 39.4 MB.
+
+## Statistics that stay stale
+
+`test_leader_rebuilds_a_sparse_index` timed out once, with no rebuild attempted. The likely cause was reproduced on a plain
+server: an `ANALYZE` that overlaps a `DELETE` counts the rows as live, and then resets the counter that would trigger the next
+one. The rebuild then waits for further changes to the table. The test now lets the first `ANALYZE` finish before it deletes.

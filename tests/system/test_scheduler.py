@@ -117,6 +117,10 @@ def test_leader_rebuilds_a_sparse_index(cluster):
 
     cluster.query_catalog("INSERT INTO entries SELECT id, 1, 0, NULL, true, false, id "
                           "FROM generate_series(1000000, 1039999) id")
+    # An ANALYZE that overlaps the DELETE resets the change counters, and an idle table would get no further one.
+    wait_until(lambda: cluster.query_catalog(
+        "SELECT n_live_tup >= 40000 AND n_mod_since_analyze < 100 FROM pg_stat_user_tables WHERE relname = 'entries'"
+    )[0][0])
     sparse_bytes = get_index_bytes()
     cluster.query_catalog("DELETE FROM entries WHERE entry_id BETWEEN 1000000 AND 1039999 AND mod(entry_id, 10) > 0")
     wait_until(lambda: get_index_bytes() < sparse_bytes / 5)
