@@ -225,3 +225,5 @@ The replayer found no violation and no unfinished work in either run. With the c
 p99 waits of 93 and 73 s for archiving (limit 50), 154 and 134 s for interactive recalls (65), and 367 and 360 s for
 campaigns (170); 621 also 22 s for puts (21). Seed 321 had 59, 83 and 325 s. The faults and the machine's load differ between
 these runs, so they do not compare the commits.
+
+Commit 67d1877 changes only the upload block size of the client. Seeds 801 to 808 on one machine had 522 faults and no violation.
