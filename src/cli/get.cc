@@ -53,7 +53,7 @@ Status download_file(client::Client& client, const RemoteFile& remote, const fs:
   // At least the last byte comes from the server, which confirms that the file still exists.
   client::Download download{.path = remote.path,
                             .offset = std::min(written_bytes, std::max<int64_t>(remote.size - 1, 0))};
-  download.adler32 = FTA_TRY(compute_file_checksums(file, download.offset)).adler32;
+  download.adler32 = FTA_TRY(compute_file_adler32(file, download.offset));
   download.sink = [&](int64_t offset, std::string_view data) {
     written_bytes = std::max(written_bytes, offset + std::ssize(data));
     set_offset(offset);

@@ -86,7 +86,7 @@ Result<bool> upload_file(client::Client& client, const LocalFile& local, bool ma
   std::error_code ignored;
   const auto modified_at = fs::last_write_time(local.local_path, ignored);
   client::Upload upload{.path = local.path, .size = local.size, .may_replace = may_replace};
-  if (local.size <= kMaxPredigestedBytes) upload.adler32 = FTA_TRY(compute_file_checksums(file, local.size)).adler32;
+  if (local.size <= kMaxPredigestedBytes) upload.adler32 = FTA_TRY(compute_file_adler32(file, local.size));
   upload.source = [&](int64_t offset, std::span<char> buffer) -> Status {
     const bool is_short = FTA_TRY(mark_as_local(file.read_at(offset, buffer))) < buffer.size();
     const bool is_last = offset + std::ssize(buffer) == local.size;

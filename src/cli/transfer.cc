@@ -1,22 +1,34 @@
 #include "cli/transfer.h"
 
 namespace fta::cli {
+namespace {
 
-Result<Checksums> compute_file_checksums(const File& file, int64_t size) {
+Status visit_blocks(const File& file, int64_t size, const std::function<void(std::string_view)>& visit_block) {
   std::string block(std::min<int64_t>(size, 512 << 10), '\0');
-  Checksums checksums;
   for (int64_t offset = 0; offset < size; offset += block.size()) {
     block.resize(std::min<int64_t>(block.size(), size - offset));
-    const std::string_view data(block.data(), FTA_TRY(mark_as_local(file.read_at(offset, block))));
-    checksums = {compute_adler32(data, checksums.adler32), compute_crc32c(data, checksums.crc32c)};
+    visit_block({block.data(), FTA_TRY(mark_as_local(file.read_at(offset, block)))});
   }
-  return checksums;
+  return {};
+}
+
+}  // namespace
+
+Result<uint32_t> compute_file_adler32(const File& file, int64_t size) {
+  uint32_t adler32 = kInitialAdler32;
+  FTA_TRY(visit_blocks(file, size, [&](std::string_view block) { adler32 = compute_adler32(block, adler32); }));
+  return adler32;
 }
 
 Result<bool> has_same_content(const catalog::Entry& entry, const File& file) {
   if (!entry.crc32c || file.get_size() != entry.size) return false;
-  const Checksums checksums = FTA_TRY(compute_file_checksums(file, entry.size));
-  return checksums.adler32 == entry.adler32 && checksums.crc32c == entry.crc32c;
+  uint32_t adler32 = kInitialAdler32;
+  uint32_t crc32c = 0;
+  FTA_TRY(visit_blocks(file, entry.size, [&](std::string_view block) {
+    adler32 = compute_adler32(block, adler32);
+    crc32c = compute_crc32c(block, crc32c);
+  }));
+  return adler32 == entry.adler32 && crc32c == entry.crc32c;
 }
 
 Status TransferBatch::run_transfer(const std::string& path, int64_t size, const Transfer& transfer) {

@@ -21,13 +21,8 @@ struct TransferOptions {
 Status put_files(const Session& session, const TransferOptions& options);
 Status get_files(const Session& session, const TransferOptions& options);
 
-struct Checksums {
-  uint32_t adler32 = kInitialAdler32;
-  uint32_t crc32c = 0;
-};
-
 // Covers the first `size` bytes.
-Result<Checksums> compute_file_checksums(const File& file, int64_t size);
+Result<uint32_t> compute_file_adler32(const File& file, int64_t size);
 
 // `entry` comes from Client::get_entry. Small edits often preserve the Adler-32 ("131" and "212"), so this compares the
 // CRC32C too, and is false for an imported file, which has none.

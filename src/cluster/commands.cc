@@ -25,12 +25,18 @@ Status print_status(const Result<ClusterStatus>& result, bool is_json) {
     fmt::print("{}\n", format_json(status));
     return {};
   }
-  constexpr const char* kRowFormat = "{:<20} {:<10} {:<8} {:<8} {:<24} {}\n";
-  fmt::print(kRowFormat, "NAME", "ROLE", "STATE", "PID", "URL", "DETAIL");
+  size_t name_width = 4;
+  size_t url_width = 3;
+  for (const NodeStatus& node : status.nodes) {
+    name_width = std::max(name_width, node.name.size());
+    url_width = std::max(url_width, node.url.size());
+  }
+  constexpr const char* kRowFormat = "{:<{}}  {:<10} {:<8} {:<8} {:<{}}  {}\n";
+  fmt::print(kRowFormat, "NAME", name_width, "ROLE", "STATE", "PID", "URL", url_width, "DETAIL");
   for (const NodeStatus& node : status.nodes) {
     const char* running_state = node.is_paused ? "paused" : "running";
-    fmt::print(kRowFormat, node.name, get_name(node.role), node.pid == 0 ? "down" : running_state,
-               node.pid == 0 ? "-" : std::to_string(node.pid), node.url,
+    fmt::print(kRowFormat, node.name, name_width, get_name(node.role), node.pid == 0 ? "down" : running_state,
+               node.pid == 0 ? "-" : std::to_string(node.pid), node.url, url_width,
                node.is_leader && node.detail.empty() ? "leader" : node.detail);
   }
   return {};

@@ -8,7 +8,7 @@ END $$;
 CREATE VIEW located_replicas AS
 SELECT *, (SELECT is_alive AND is_ready FROM nodes WHERE node_id = replicas.node_id) is_available FROM replicas;
 
--- OFFSET 0 keeps the tape lookup a parameterized index scan.
+-- The segments that are not detached. OFFSET 0 keeps the tape lookup a parameterized index scan.
 CREATE VIEW tape_copies AS
 SELECT segments.*, tape.name tape_name, tape.library_id, tape.is_repacking,
        NOT is_damaged AND coalesce(position + length <= tape.intact_length, true) is_healthy
@@ -98,7 +98,7 @@ CREATE FUNCTION queue_recalls(file_ids bigint[], is_rerouting boolean DEFAULT fa
 DECLARE
   blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
   costs jsonb := (SELECT jsonb_object_agg(tape_id, get_read_cost(tape_id))
-                  FROM (SELECT DISTINCT tape_id + 0 tape_id FROM segments WHERE file_id = ANY (file_ids)) used);
+                  FROM (SELECT DISTINCT tape_id + 0 tape_id FROM segments WHERE file_id = ANY (file_ids) AND detached_tape_id IS NULL) used);
 BEGIN
   INSERT INTO recall_jobs AS queued (file_id, tape_id, position, size, created_at_s, user_name, request_file_count, shared_users)
   SELECT file_id, tape_id, position, size, get_time(), coalesce(owner.user_name, ''), coalesce(owner.file_count, 1e9),
@@ -137,14 +137,14 @@ BEGIN
          array_agg(file_id) FILTER (WHERE is_on_disk AND is_waiting AND NOT can_pin) to_defer,
          array_agg(file_id) FILTER (WHERE needs_recall) to_recall,
          array_agg(file_id) FILTER (WHERE has_recall_job AND NOT needs_recall) to_dequeue,
-         array_agg(file_id) FILTER (WHERE needs_recall AND is_on_disk IS NULL AND NOT has_segment) to_fail,
+         array_agg(file_id) FILTER (WHERE needs_recall AND is_on_disk IS NULL AND NOT has_tape_copy) to_fail,
          array_agg(file_id) FILTER (WHERE is_on_disk IS NOT NULL) to_notify
   INTO ids
   FROM (SELECT file_id, is_on_disk, is_waiting, has_recall_job, may_pin OR is_pinned can_pin,
                cardinality(current_copy_numbers) < cardinality(pool_ids) lacks_copy
         FROM file_states WHERE file_id = ANY (file_ids) AND size > 0 OFFSET 0) state,
        LATERAL (SELECT is_on_disk IS NOT TRUE AND (is_waiting IS NOT NULL OR lacks_copy) needs_recall,
-                       (SELECT count(*) > 0 FROM segments WHERE file_id = state.file_id AND tape_id + 0 > 0) has_segment) derived;
+                       (SELECT count(*) > 0 FROM tape_copies WHERE file_id = state.file_id) has_tape_copy) derived;
   IF ids.to_archive IS NOT NULL THEN PERFORM queue_archive_jobs(ids.to_archive); END IF;
   IF ids.to_pin IS NOT NULL THEN
     UPDATE stage_files SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = get_uptime() + pin_lifetime_s
@@ -181,20 +181,22 @@ BEGIN
   ON CONFLICT DO NOTHING;
 END $$;
 
--- Records removed segments, given as parallel arrays, as dead bytes. A detached one has been counted as such.
-CREATE FUNCTION record_dead_segments(tape_ids int[], sizes bigint[], deleted_at_s float8) RETURNS void
-LANGUAGE plpgsql AS $$
+-- Updates the tapes' totals for removed segments, given as parallel arrays of their columns and sizes. A detached
+-- segment already counts as dead bytes.
+CREATE FUNCTION record_dead_segments(tape_ids int[], detached_tape_ids int[], sizes bigint[], deleted_at_s float8)
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE total record;
 BEGIN
-  FOR total IN SELECT id, count(*) file_count, sum(size) byte_count FROM unnest(tape_ids, sizes) removed (id, size)
-               GROUP BY id ORDER BY abs(id) LOOP
-    IF total.id < 0 THEN
-      UPDATE tapes SET detached_bytes = detached_bytes - total.byte_count WHERE tape_id = -total.id;
-      CONTINUE;
+  FOR total IN SELECT tape_id, detached_tape_id, count(*) file_count, sum(size) byte_count
+               FROM unnest(tape_ids, detached_tape_ids, sizes) removed (tape_id, detached_tape_id, size)
+               GROUP BY tape_id, detached_tape_id ORDER BY coalesce(tape_id, detached_tape_id) LOOP
+    IF total.tape_id IS NULL THEN
+      UPDATE tapes SET detached_bytes = detached_bytes - total.byte_count WHERE tape_id = total.detached_tape_id;
+    ELSE
+      UPDATE tapes SET live_file_count = live_file_count - total.file_count, live_bytes = live_bytes - total.byte_count,
+                       dead_bytes = dead_bytes + total.byte_count,
+                       oldest_delete_at_s = least(oldest_delete_at_s, deleted_at_s)
+      WHERE tape_id = total.tape_id;
     END IF;
-    UPDATE tapes SET live_file_count = live_file_count - total.file_count, live_bytes = live_bytes - total.byte_count,
-                     dead_bytes = dead_bytes + total.byte_count,
-                     oldest_delete_at_s = least(oldest_delete_at_s, deleted_at_s)
-    WHERE tape_id = total.id;
   END LOOP;
 END $$;

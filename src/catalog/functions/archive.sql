@@ -33,6 +33,28 @@ BEGIN
                WHERE kind = 'write' AND is_repack = is_repack_queue AND (SELECT pool_id FROM tapes WHERE tape_id = mounts.tape_id) = pool);
 END $$;
 
+-- The placement rule of docs/scheduling.md. Sets `dataset` to that of the queue's `oldest` job, or to one of the tape's
+-- own_dataset_ids, or to null if the job should wait for another mount that has its dataset. The two INOUT parameters
+-- cache lookups between the calls of one claim; pass true and null first.
+CREATE FUNCTION choose_dataset(oldest archive_jobs, own_dataset_ids bigint[], max_bypass_s float8, may_wait boolean,
+                               INOUT may_have_own_jobs boolean, INOUT mounted_dataset_ids bigint[], OUT dataset bigint)
+LANGUAGE plpgsql AS $$
+DECLARE
+  age_s float8 := abs(get_time() - oldest.created_at_s);
+  oldest_own archive_jobs;
+BEGIN
+  dataset := oldest.dataset_id;
+  IF dataset = ANY (own_dataset_ids) OR age_s >= max_bypass_s * (1 + may_wait::int) THEN RETURN; END IF;
+  IF may_have_own_jobs THEN oldest_own := lock_oldest_dataset_job(own_dataset_ids, oldest.pool_id, oldest.is_repack); END IF;
+  may_have_own_jobs := oldest_own.file_id IS NOT NULL;
+  IF may_have_own_jobs THEN
+    dataset := oldest_own.dataset_id;
+  ELSIF may_wait AND age_s < max_bypass_s THEN
+    IF mounted_dataset_ids IS NULL THEN mounted_dataset_ids := list_mounted_datasets(oldest.pool_id, oldest.is_repack); END IF;
+    IF age_s < cardinality(array_positions(mounted_dataset_ids, dataset)) * max_bypass_s / 2 THEN dataset := NULL; END IF;
+  END IF;
+END $$;
+
 -- True if the job replaces a damaged copy on a tape that stays in use, and so frees no tape.
 CREATE FUNCTION is_repair_job(id bigint, copy smallint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -40,7 +62,8 @@ BEGIN
 END $$;
 
 -- The bytes that further repair jobs can take and leave the pool's running repacks their space, without which they would
--- never end. Across several tapes, one is the margin for their unused ends, as in the reclaim plan.
+-- never end. Across several tapes, one is the margin for their unused ends, as in the reclaim plan. The leader
+-- cannot supply this figure, because several mounts can claim repairs between two of its ticks.
 CREATE FUNCTION get_repair_space(pool int) RETURNS float8 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   claimed_bytes float8 := (SELECT coalesce(sum(size), 0) FROM archive_jobs
@@ -68,8 +91,6 @@ DECLARE
   may_have_own_jobs boolean := true;
   is_waiting boolean := false;
   dataset bigint;
-  age_s float8;
-  oldest_own archive_jobs;
   max_file_count int := request->>'max_file_count';
   max_bytes bigint := request->>'max_bytes';
   free_bytes float8 := request->>'tape_free_bytes';
@@ -100,19 +121,10 @@ BEGIN
     WHERE pool_id = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
     ORDER BY created_at_s LIMIT 1 FOR UPDATE SKIP LOCKED;
     EXIT WHEN NOT FOUND;
-    dataset := oldest.dataset_id;
-    age_s := abs(get_time() - oldest.created_at_s);
-    IF dataset <> ALL (own_dataset_ids) AND age_s < max_bypass_s * (1 + may_wait::int) THEN
-      IF may_have_own_jobs THEN oldest_own := lock_oldest_dataset_job(own_dataset_ids, pool, mount.is_repack); END IF;
-      may_have_own_jobs := oldest_own.file_id IS NOT NULL;
-      IF may_have_own_jobs THEN
-        dataset := oldest_own.dataset_id;
-      ELSIF may_wait AND age_s < max_bypass_s THEN
-        IF mounted_dataset_ids IS NULL THEN mounted_dataset_ids := list_mounted_datasets(pool, mount.is_repack); END IF;
-        is_waiting := age_s < cardinality(array_positions(mounted_dataset_ids, dataset)) * max_bypass_s / 2;
-        EXIT WHEN is_waiting;
-      END IF;
-    END IF;
+    SELECT * INTO may_have_own_jobs, mounted_dataset_ids, dataset
+    FROM choose_dataset(oldest, own_dataset_ids, max_bypass_s, may_wait, may_have_own_jobs, mounted_dataset_ids);
+    is_waiting := dataset IS NULL;
+    EXIT WHEN is_waiting;
     IF dataset <> ALL (own_dataset_ids) THEN own_dataset_ids := own_dataset_ids[cardinality(own_dataset_ids) - 6:] || dataset; END IF;
     claimed_ids := '{}';
     OPEN dataset_jobs;
@@ -184,7 +196,7 @@ DECLARE
 BEGIN
   PERFORM lock_files(select_ids(requests, '$[*].segments[*].file_id'));
   PERFORM lock_tapes(tape_ids || ARRAY(
-    SELECT (SELECT abs(tape_id) FROM segments
+    SELECT (SELECT coalesce(tape_id, detached_tape_id) FROM segments
             WHERE file_id = (segment->'file_id')::bigint AND copy_number = (segment->'copy_number')::smallint)
     FROM jsonb_path_query(requests, '$[*].segments[*]') segment));
 END $$;
@@ -211,9 +223,11 @@ BEGIN
     RAISE 'a segment of mount % does not match the size and Adler-32 of its file', mount.mount_id;
   END IF;
   WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids)
-                   AND ((file_id, copy_number) IN (SELECT file_id, copy_number FROM unnest(live))) IS TRUE RETURNING file_id, tape_id)
-  SELECT array_agg(tape_id) tape_ids, array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO replaced FROM removed;
-  PERFORM record_dead_segments(replaced.tape_ids, replaced.sizes, get_time());
+                   AND ((file_id, copy_number) IN (SELECT file_id, copy_number FROM unnest(live))) IS TRUE
+                   RETURNING file_id, tape_id, detached_tape_id)
+  SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids,
+         array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO replaced FROM removed;
+  PERFORM record_dead_segments(replaced.tape_ids, replaced.detached_tape_ids, replaced.sizes, get_time());
   INSERT INTO segments (file_id, copy_number, tape_id, position, length)
   SELECT file_id, copy_number, mount.tape_id, position, length FROM unnest(live);
   UPDATE files SET is_archived = true

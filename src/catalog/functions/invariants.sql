@@ -28,7 +28,8 @@ FROM (SELECT file_id, 'replicas' table_name FROM replicas UNION ALL SELECT file_
 WHERE NOT EXISTS (SELECT FROM files WHERE file_id = dependents.file_id)
 UNION ALL
 SELECT 'missing_tape_copy', required.file_id::text, format('copy %s of %s is neither in its pool nor queued', required.copy_number, get_path(required.file_id))
-FROM required_copies required LEFT JOIN segments USING (file_id, copy_number) LEFT JOIN tapes ON tapes.tape_id = abs(segments.tape_id)
+FROM required_copies required LEFT JOIN segments USING (file_id, copy_number)
+     LEFT JOIN tapes ON tapes.tape_id = coalesce(segments.tape_id, detached_tape_id)
      LEFT JOIN archive_jobs job USING (file_id, copy_number)
 WHERE CASE WHEN tapes.pool_id IS DISTINCT FROM required.pool_id AND (is_archived OR job.file_id IS NULL)
            THEN get_path(required.file_id) IS NOT NULL END
@@ -44,7 +45,7 @@ WHERE live_file_count <> coalesce(file_count, 0) OR live_bytes <> coalesce(byte_
       OR (is_scratch AND file_count > 0)
 UNION ALL
 SELECT 'tape_totals', name, format('it records %s detached bytes; its detached segments have %s', detached_bytes, byte_count)
-FROM tapes LEFT JOIN (SELECT -tape_id tape_id, sum(size) byte_count FROM segments JOIN files USING (file_id)
+FROM tapes LEFT JOIN (SELECT detached_tape_id tape_id, sum(size) byte_count FROM segments JOIN files USING (file_id)
                       WHERE is_damaged GROUP BY 1) totals USING (tape_id)
 WHERE detached_bytes <> coalesce(byte_count, 0)
 UNION ALL

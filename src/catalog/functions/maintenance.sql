@@ -1,18 +1,17 @@
 -- See maintenance_operations.h.
 
 CREATE FUNCTION purge_files(file_ids bigint[], deleted_at_s float8) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  tape_ids int[];
-  sizes bigint[];
+DECLARE dead record;
 BEGIN
   PERFORM lock_files(file_ids);
   DELETE FROM recall_jobs WHERE file_id = ANY (file_ids);
   PERFORM fail_stage_files(file_ids, 'the file does not exist: it was deleted'), notify_replicas(file_ids);
   DELETE FROM replicas WHERE file_id = ANY (file_ids);
-  WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids) RETURNING file_id, tape_id)
-  SELECT array_agg(tape_id), array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) INTO tape_ids, sizes FROM removed;
+  WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids) RETURNING file_id, tape_id, detached_tape_id)
+  SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids,
+         array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO dead FROM removed;
   DELETE FROM files WHERE file_id = ANY (file_ids);
-  PERFORM record_dead_segments(tape_ids, sizes, deleted_at_s);
+  PERFORM record_dead_segments(dead.tape_ids, dead.detached_tape_ids, dead.sizes, deleted_at_s);
   DELETE FROM archive_jobs WHERE file_id = ANY (file_ids);
 END $$;
 
@@ -117,7 +116,7 @@ BEGIN
   IF tape.intact_length IS NULL OR tape.is_disabled THEN RETURN; END IF;
   IF EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND is_scratch AND NOT is_disabled) THEN RETURN; END IF;
   WITH updated AS (
-    UPDATE segments SET tape_id = -tape_id, is_damaged = true
+    UPDATE segments SET tape_id = NULL, detached_tape_id = tape_id, is_damaged = true
     WHERE file_id = ANY (file_ids) AND tape_id + 0 = tape.tape_id AND position + length > tape.intact_length
           AND (SELECT is_on_disk OR (NOT tape.has_salvageable_data AND (
                         SELECT count(*) > 0 FROM tape_copies
@@ -127,7 +126,7 @@ BEGIN
   SELECT array_agg(file_id) file_ids, array_agg(tape.tape_id) tape_ids, array_agg(size) sizes, sum(size) byte_count
   INTO detached FROM updated;
   IF detached.file_ids IS NULL THEN RETURN; END IF;
-  PERFORM reconcile_locked_files(detached.file_ids), record_dead_segments(detached.tape_ids, detached.sizes, get_time());
+  PERFORM reconcile_locked_files(detached.file_ids), record_dead_segments(detached.tape_ids, '{}', detached.sizes, get_time());
   UPDATE tapes SET detached_bytes = detached_bytes + detached.byte_count WHERE tape_id = tape.tape_id;
 END $$;
 

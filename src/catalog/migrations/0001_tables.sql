@@ -194,13 +194,13 @@ CREATE TABLE repack_cursors (
   resume_at_uptime_s float8 NOT NULL DEFAULT 0
 );
 
--- Live segments only. Dead ones are the tape's dead_bytes. A lost one that detach_lost_segments took off its tape has
--- the negated tape_id, and is damaged.
+-- Live segments only. Dead ones are the tape's dead_bytes.
 CREATE TABLE segments (
   file_id bigint NOT NULL,
   position bigint NOT NULL,
   length bigint NOT NULL,
-  tape_id int NOT NULL,
+  tape_id int,
+  detached_tape_id int,  -- Replaces tape_id when detach_lost_segments takes the segment off its tape, as damaged.
   copy_number smallint NOT NULL,
   is_damaged boolean NOT NULL DEFAULT false,
   PRIMARY KEY (file_id, copy_number)
