@@ -2,19 +2,23 @@
 """Check that resource use levels off under continuous write, recall, delete and repack on a nearly full library.
 
 Fills the tapes of a new cluster, then replaces and recalls random files. Each metric's peak in the last quarter of the
-run may exceed its peak in the third quarter only by GROWTH_LIMITS; linear growth from zero exceeds it by 33%. The
-record lifetimes are shortened to a minute, but the catalog keeps the outcomes of its own retries for 600 s, so a run
-needs at least 1200 s. Ends with a deep audit. Needs 5 GB of free disk space.
+run may exceed its peak in the third quarter only by GROWTH_LIMITS; linear growth from zero exceeds it by 33%. Memory
+and descriptors have bursts of milliseconds, so they are read READING_COUNT times a sample. Their peak is the mean of
+that many highest readings, and their median has the same limit. The record lifetimes are shortened to a minute, but the
+catalog keeps the outcomes of its own retries for 600 s, so a run needs at least 1200 s. Ends with a deep audit. Needs
+5 GB of free disk space.
 """
 
 import argparse
 import collections
 import concurrent.futures
 import contextlib
+import heapq
 import itertools
 import json
 import random
 import signal
+import statistics
 import sys
 import tempfile
 import threading
@@ -44,11 +48,13 @@ BATCH_FILE_COUNT = 8
 CYCLE_INTERVAL_S = 3
 OPERATION_TIMEOUT_S = 120
 SAMPLE_INTERVAL_S = 5
+READING_COUNT = 20
 # (factor, addend) by the prefix of a metric's name. Sizes in the catalog have little noise, so their limit is tighter.
 GROWTH_LIMITS = {"memory_bytes": (1.1, 2 << 20), "descriptors": (1.1, 16), "dead_bytes": (1.1, 25e6),
                  "unarchived_bytes": (1.1, 25e6), "table_bytes": (1.03, 64 << 10), "index_bytes": (1.03, 64 << 10)}
 
-Sample = dict[str, float]
+Reading = dict[str, float]
+Sample = list[Reading]  # Every reading has the process metrics. The first also has all others.
 
 
 def generate_content(path: str) -> bytes:
@@ -120,20 +126,20 @@ class Client:
             self._recall_files()
 
 
-def sample_processes(description: Any) -> Sample:
+def read_process_metrics(description: Any) -> Reading:
     """Sums private resident memory and file descriptors by node and program."""
-    sample: Sample = collections.defaultdict(float)
+    reading: Reading = collections.defaultdict(float)
     for node in description["nodes"]:
         root = psutil.Process(node["pid"])
-        for process in [root, *root.children(recursive=True)]:
+        for process in [root, *(root.children(recursive=True) if node["role"] == "catalog" else [])]:
             with contextlib.suppress(psutil.NoSuchProcess):
                 memory, label = process.memory_info(), f"{node['name']}.{process.name()}"
-                sample[f"memory_bytes:{label}"] += memory.rss - memory.shared
-                sample[f"descriptors:{label}"] += process.num_fds()
-    return sample
+                reading[f"memory_bytes:{label}"] += memory.rss - memory.shared
+                reading[f"descriptors:{label}"] += process.num_fds()
+    return reading
 
 
-def sample_tables(cluster: Cluster) -> Sample:
+def read_table_sizes(cluster: Cluster) -> Reading:
     with contextlib.closing(psycopg2.connect(**cluster.get_catalog_parameters())) as connection:
         cursor = connection.cursor()
         cursor.execute("SELECT 'table_bytes:' || relname, pg_table_size(relid) FROM pg_stat_user_tables UNION ALL "
@@ -142,13 +148,21 @@ def sample_tables(cluster: Cluster) -> Sample:
 
 
 def take_sample(cluster: Cluster, description: Any, clients: list[Client]) -> Sample:
+    """Takes at least SAMPLE_INTERVAL_S."""
+    sample = []
+    for _ in range(READING_COUNT):
+        due_s = time.monotonic() + SAMPLE_INTERVAL_S / READING_COUNT
+        sample.append(read_process_metrics(description))
+        time.sleep(max(0, due_s - time.monotonic()))
     status = json.loads(cluster.run_fta("status", "--json"))
     tape = status["tape"]
-    return {**sample_processes(description), **sample_tables(cluster), "dead_bytes": tape["dead_bytes"],
-            "live_fraction": tape["live_bytes"] / tape["capacity_bytes"], "tape_written_bytes": tape["written_bytes"],
-            "unarchived_bytes": status["buffer"]["unarchived_bytes"],
-            "oldest_delete_age_s": status["reclaim"].get("oldest_delete_age_s") or 0,
-            **{name: sum(client.counts[name] for client in clients) for name in clients[0].counts}}
+    sample[0].update({
+        **read_table_sizes(cluster), "dead_bytes": tape["dead_bytes"], "tape_written_bytes": tape["written_bytes"],
+        "live_fraction": tape["live_bytes"] / tape["capacity_bytes"],
+        "unarchived_bytes": status["buffer"]["unarchived_bytes"],
+        "oldest_delete_age_s": status["reclaim"].get("oldest_delete_age_s") or 0,
+        **{name: sum(client.counts[name] for client in clients) for name in clients[0].counts}})
+    return sample
 
 
 def run_load(cluster: Cluster, arguments: argparse.Namespace) -> list[Sample]:
@@ -164,7 +178,6 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> list[Sample]:
             while time.monotonic() < end_s and not any(future.done() for future in futures):
                 samples.append(take_sample(cluster, description, clients))
                 print(json.dumps(samples[-1]), file=arguments.samples, flush=True)
-                time.sleep(SAMPLE_INTERVAL_S)
         finally:
             stop_event.set()
         for future in futures:
@@ -172,16 +185,26 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> list[Sample]:
     return samples
 
 
+def check_growth(name: str, statistic: str, values: list[float]) -> list[str]:
+    """Prints a statistic's value in each quarter of the run, and returns the failure, if any."""
+    print(f"{name:42} {statistic:6}", *(f"{value:14,.2f}" for value in values))
+    limit = GROWTH_LIMITS.get(name.split(":")[0])
+    if limit and values[3] > limit[0] * values[2] + limit[1]:
+        return [f"the {statistic} of {name} grew from {values[2]:,.0f} to {values[3]:,.0f}"]
+    return []
+
+
 def check_samples(samples: list[Sample]) -> list[str]:
-    """Prints each metric's peak in each quarter of the run, and returns the failures."""
     quarters = [samples[len(samples) * index // 4:len(samples) * (index + 1) // 4] for index in range(4)]
     failures = []
-    for name in sorted(samples[-1]):
-        peaks = [max(sample.get(name, 0) for sample in quarter) for quarter in quarters]
-        print(f"{name:42}", *(f"{peak:14,.2f}" for peak in peaks))
-        limit = GROWTH_LIMITS.get(name.split(":")[0])
-        if limit and peaks[3] > limit[0] * peaks[2] + limit[1]:
-            failures.append(f"{name} grew from {peaks[2]:,.0f} to {peaks[3]:,.0f}")
+    for name in sorted(samples[-1][0]):
+        series = [[reading.get(name, 0) for sample in quarter for reading in sample] for quarter in quarters]
+        is_process_metric = name.startswith(("memory_bytes:", "descriptors:"))
+        peaks = [statistics.fmean(heapq.nlargest(READING_COUNT if is_process_metric else 1, values))
+                 for values in series]
+        failures += check_growth(name, "peak", peaks)
+        if is_process_metric:
+            failures += check_growth(name, "median", [statistics.median(values) for values in series])
         if name == "oldest_delete_age_s" and max(peaks) > RECLAIM_DEADLINE_S:
             failures.append(f"a delete was unreclaimed after {max(peaks):.0f} s")
         if name == "recalled" and peaks[3] - peaks[2] < (peaks[1] - peaks[0]) / 2:
