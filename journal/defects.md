@@ -121,3 +121,10 @@ room and the refusal was right. The test now requires two nodes at exactly their
 |---|---|---|---|
 | `put -r` skips an older local file with other content. `get` keeps the content of another file (2 of 6 attempts) | Both compared size, Adler-32 and a time. Small files often share an Adler-32, and files of one commit share their time | The catalog stores each upload's CRC32C, and both commands compare it | `test_edit_with_the_same_adler32_is_not_skipped` |
 | A pool with no scratch tape stalls permanently (seeds 408, 416, 420 and 604) | Four causes; see [scheduling-policy.md](scheduling-policy.md#more-stalls-under-faults) | There | `tests/catalog/test_full_pool.py` |
+
+## The systemd units
+
+The package was installed in a `systemd-nspawn` container, as one of three hosts on loopback. The timer restarted a killed
+catalog member and tape server, a restart of the service rearmed a stopped timer, and a stop left no process. But a first
+start that failed was never repeated, because the timer only reloads a running service. The service now restarts on
+failure; with the secrets missing at the first start, it came up 30 s later.
