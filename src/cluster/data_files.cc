@@ -1,7 +1,6 @@
 #include "cluster/data_files.h"
 
 #include <map>
-#include <regex>
 
 namespace fta::cluster {
 namespace {
@@ -44,12 +43,11 @@ Status check_transaction_status_files(const FileSizes& sizes, uint32_t last_id) 
 
 // Only tables have a visibility map (NUMBER_vm), and the catalog drops none. A crash can leave part of a dropped index.
 Status check_table_files(const FileSizes& sizes) {
-  const std::regex pattern(R"((.*/\d+)(?:_vm|\.(\d{1,6})))");
   for (const auto& [name, size] : sizes) {
-    std::smatch match;
-    if (!std::regex_match(name, match, pattern) || !sizes.contains(match.str(1) + "_vm")) continue;
-    const int segment_index = match[2].matched ? std::stoi(match[2]) : 0;
-    const std::string previous_name = match.str(1) + (segment_index > 1 ? fmt::format(".{}", segment_index - 1) : "");
+    const std::string first_name = name.substr(0, name.find_first_of("._", name.rfind('/')));
+    if (!sizes.contains(first_name + "_vm")) continue;
+    const int segment_index = name[first_name.size()] == '.' ? std::atoi(&name[first_name.size() + 1]) : 0;
+    const std::string previous_name = first_name + (segment_index > 1 ? fmt::format(".{}", segment_index - 1) : "");
     if (!sizes.contains(previous_name)) return make_error(ErrorCode::corrupt, "the file {} is missing", previous_name);
   }
   return {};
