@@ -22,8 +22,9 @@ class ChunkPool {
   // Returns a string of unspecified size and content for about `byte_count` bytes.
   std::string take_chunk(int64_t byte_count) {
     const std::scoped_lock lock(mutex_);
-    // A small file must not hold a large chunk, since the drive's memory limit counts sizes, not capacities.
-    if (chunks_.empty() || chunks_.back().capacity() > 2 * static_cast<size_t>(byte_count)) return {};
+    // A small file must not hold a large chunk, since the drive's memory limit counts sizes, not capacities. The test
+    // must not depend on the chunk's capacity, which its user can raise: no chunk below a refused one would be reused.
+    if (chunks_.empty() || 2 * static_cast<size_t>(byte_count) < min_bytes_) return {};
     std::string chunk = std::move(chunks_.back());
     chunks_.pop_back();
     return chunk;
