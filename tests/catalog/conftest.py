@@ -128,9 +128,9 @@ class Catalog(Session):
     def evict_all(self):
         return [state for index in range(2) for state in self.require("evict_replicas", **self.build_eviction(index))]
 
-    def publish(self, file_id):
-        self.require("publish_replica", incarnation=self.buffers[0]["incarnation"], replica_id=self.generate_id(),
-                     file_id=file_id, size=100, adler32=7)
+    def publish(self, file_id, node_index=0):
+        self.require("publish_replica", incarnation=self.buffers[node_index]["incarnation"],
+                     replica_id=self.generate_id(), file_id=file_id, size=100, adler32=7)
 
     @staticmethod
     def build_stage(*paths):

@@ -105,6 +105,18 @@ def test_salvageable_copy_stays_until_its_file_is_on_disk(catalog):
     assert get_tape(catalog, 1)["is_scratch"]
 
 
+def test_last_salvageable_copy_stays_until_its_file_has_two_replicas(catalog):
+    file_ids = archive_files(catalog, [(1, 4), (2, 5), (3, 6)])
+    report_loss(catalog, 1, has_salvageable_data=True)
+    report_loss(catalog, 4, has_salvageable_data=True)
+    for node_index in range(2):
+        assert list_copy_tapes(catalog, "/0") == ["L0-000001", "L1-000001"]
+        catalog.publish(file_ids[0], node_index)
+        catalog.query("SELECT start_sweep(1), start_sweep(4)")
+        catalog.maintain()
+    assert get_tape(catalog, 1)["is_scratch"] and get_tape(catalog, 4)["is_scratch"]
+
+
 @pytest.mark.parametrize("capacity_bytes, expected_paths", [(313, ["/0"]), (314, ["/0", "/1"])])
 def test_rewrite_of_a_damaged_copy_leaves_the_space_of_a_running_repack(catalog, capacity_bytes, expected_paths):
     file_ids = archive_files(catalog, [(1, 4), (2, 5)])

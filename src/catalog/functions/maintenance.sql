@@ -109,7 +109,8 @@ END $$;
 
 -- Precondition: the files are locked. A lost segment normally stays on its tape until it is replaced, as a last resort
 -- for reads. A pool with no scratch tape may have no space for the replacement, so there it is detached to free the
--- tape. Its file must be on disk, or, if the segment's bytes are absent, have a healthy copy that can be read now.
+-- tape. If the segment's bytes are absent, its file must be on disk or have a healthy copy that can be read now.
+-- Otherwise the file must be on disk, and survive the loss of one node without the segment.
 CREATE FUNCTION detach_lost_segments(tape tapes, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE detached record;
 BEGIN
@@ -118,10 +119,10 @@ BEGIN
   WITH updated AS (
     UPDATE segments SET tape_id = NULL, detached_tape_id = tape_id, is_damaged = true
     WHERE file_id = ANY (file_ids) AND tape_id + 0 = tape.tape_id AND position + length > tape.intact_length
-          AND (SELECT is_on_disk OR (NOT tape.has_salvageable_data AND (
-                        SELECT count(*) > 0 FROM tape_copies
-                        WHERE file_id = segments.file_id AND is_healthy AND get_read_cost(tape_id) < 900))
-               FROM file_states WHERE file_id = segments.file_id)
+          AND ((SELECT count(*) > 0 FROM located_replicas
+                WHERE file_id = segments.file_id AND is_available AND NOT (tape.has_salvageable_data AND needs_copy(file_id, node_id)))
+               OR (NOT tape.has_salvageable_data AND (SELECT count(*) > 0 FROM tape_copies
+                                                      WHERE file_id = segments.file_id AND is_healthy AND get_read_cost(tape_id) < 900)))
     RETURNING file_id, (SELECT size FROM files WHERE file_id = segments.file_id))
   SELECT array_agg(file_id) file_ids, array_agg(tape.tape_id) tape_ids, array_agg(size) sizes, sum(size) byte_count
   INTO detached FROM updated;
