@@ -6,6 +6,7 @@
 #include "cli/walk.h"
 #include "common/parallel.h"
 #include "common/path.h"
+#include "http/message.h"
 
 namespace fta::cli {
 namespace {
@@ -52,7 +53,8 @@ Status download_file(client::Client& client, const RemoteFile& remote, const fs:
   int64_t written_bytes = FTA_TRY(mark_as_local(file.get_size()));
   // At least the last byte comes from the server, which confirms that the file still exists.
   client::Download download{.path = remote.path,
-                            .offset = std::min(written_bytes, std::max<int64_t>(remote.size - 1, 0))};
+                            .offset = std::min(written_bytes, std::max<int64_t>(remote.size - 1, 0)),
+                            .etag = http::format_etag(remote.file_id)};
   download.adler32 = FTA_TRY(compute_file_adler32(file, download.offset));
   download.sink = [&](int64_t offset, std::string_view data) {
     written_bytes = std::max(written_bytes, offset + std::ssize(data));

@@ -102,7 +102,7 @@ Result<bool> upload_file(client::Client& client, const LocalFile& local, bool ma
   if (digest) return true;
   if (digest.error().code != ErrorCode::already_exists) return tl::unexpected(digest.error());
   return make_error(ErrorCode::already_exists, "{} already exists{}; --force replaces it", local.path,
-                    skips_identical ? ", and its checksums do not match" : "");
+                    skips_identical ? ", and differs, is lost or has no CRC32C to compare" : "");
 }
 
 Status wait_for_archive(const Session& session, const std::vector<LocalFile>& files) {

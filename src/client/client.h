@@ -62,7 +62,8 @@ struct Download {
   // the checksum did not match. The bytes are verified only when get_file succeeds. An error ends the call.
   std::function<Status(int64_t offset, std::string_view data)> sink;
   int64_t offset = 0;                  // Resumes an earlier download of that many bytes,
-  uint32_t adler32 = kInitialAdler32;  // which have this checksum.
+  uint32_t adler32 = kInitialAdler32;  // which have this checksum
+  std::string etag;                    // and belong to the file with this ETag.
   bool waits_for_disk = false;         // If false, not_on_disk ends the call.
 };
 

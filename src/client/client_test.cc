@@ -78,7 +78,7 @@ class ClientTest : public testing::Test {
       received += data;
       return {};
     };
-    FTA_TRY(client_->get_file({"/file", sink, std::ssize(prefix), compute_adler32(prefix)}));
+    FTA_TRY(client_->get_file({"/file", sink, std::ssize(prefix), compute_adler32(prefix), "1"}));
     return received;
   }
 
@@ -143,6 +143,12 @@ TEST_F(ClientTest, DownloadRestartsIfTheResumedPrefixIsWrong) {
   script_ = {serve_content(content_, "1")};
   EXPECT_TRUE(download_text("wrong") == content_);
   EXPECT_THAT(get_header_values("Range"), ElementsAre("bytes=5-", ""));
+}
+
+TEST_F(ClientTest, DownloadRestartsIfTheResumedPrefixIsAnotherFiles) {
+  ASSERT_EQ(compute_adler32("131"), compute_adler32("212"));
+  script_ = {serve_content("212 new", "2")};
+  EXPECT_EQ(download_text("131"), "212 new");
 }
 
 TEST_F(ClientTest, RedirectDoesNotReceiveTheToken) {

@@ -87,7 +87,7 @@ Status receive_content(http::Stream& stream, const Download& download, Attempt& 
   const std::string etag(stream.get_head().headers.get("ETag"));
   if (stream.get_head().status != 206) {
     state.received = {0, kInitialAdler32};
-  } else if (!state.etag.empty() && state.etag != etag) {
+  } else if (state.etag != etag) {
     return state.restart_download(ErrorCode::unavailable, "the file was replaced during the download");
   }
   state.etag = etag;
@@ -134,7 +134,7 @@ Result<FileDigest> Client::put_file(const Upload& upload, const CallOptions& opt
 
 Result<FileDigest> Client::get_file(const Download& download, const CallOptions& options) {
   const http::ClientRequest request{.url = http::encode_path(download.path), .headers = {{"Want-Digest", "adler32"}}};
-  DownloadState state{.received = {download.offset, download.adler32}};
+  DownloadState state{.received = {download.offset, download.adler32}, .etag = download.etag};
   FTA_TRY(transport_->retry_request(request, CallKind::long_running, options, [&](Attempt& attempt) -> Status {
     const auto stream = open_content(transport_->get_http_client(), attempt, state);
     if (stream) return receive_content(**stream, download, attempt, state);

@@ -36,14 +36,14 @@ http::Headers make_entity_headers(const catalog::Entry& entry) {
   return {{"Content-Type", kContentType},
           {"X-Content-Type-Options", "nosniff"},
           {"Accept-Ranges", "bytes"},
-          {"ETag", format_etag(entry.file_id)},
+          {"ETag", http::format_etag(entry.file_id)},
           {"Last-Modified", http::format_http_date(entry.created_at_s)},
           {"Digest", http::format_digest(entry.adler32)}};
 }
 
 // Evaluates If-Match and If-None-Match. Returns true if the answer is 304.
 Result<bool> check_preconditions(const Call& call, const catalog::Entry& entry) {
-  const std::string etag = format_etag(entry.file_id);
+  const std::string etag = http::format_etag(entry.file_id);
   const std::string_view if_match = call.get_header("If-Match");
   if (!if_match.empty() && !matches_etag(if_match, etag, /*accepts_weak=*/false)) {
     return make_error(ErrorCode::precondition_failed, "the ETag of {} is {}, which If-Match lacks", call.path, etag);
@@ -108,7 +108,7 @@ Status send_file(const Call& call, const catalog::Entry& entry) {
   if (FTA_TRY(check_preconditions(call, entry))) return call.exchange.send_response({304, make_entity_headers(entry)});
   // A date in If-Range never matches: a file can be replaced within one second.
   const std::string_view if_range = call.get_header("If-Range");
-  const bool is_range_current = if_range.empty() || if_range == format_etag(entry.file_id);
+  const bool is_range_current = if_range.empty() || if_range == http::format_etag(entry.file_id);
   const auto requested = FTA_TRY(parse_byte_ranges(is_range_current ? call.get_header("Range") : "", entry.size));
   if (requested && requested->empty()) {
     http::Response response = http::make_problem_response(

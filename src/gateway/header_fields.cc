@@ -80,8 +80,6 @@ Result<std::optional<std::vector<ByteRange>>> parse_byte_ranges(std::string_view
   return ranges;
 }
 
-std::string format_etag(FileId file_id) { return fmt::format("\"{}\"", file_id); }
-
 bool matches_etag(std::string_view field, std::string_view etag, bool accepts_weak) {
   return std::ranges::any_of(http::split_list(field), [&](std::string_view element) {
     if (accepts_weak && element.starts_with("W/")) element.remove_prefix(2);

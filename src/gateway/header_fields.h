@@ -23,9 +23,6 @@ struct ByteRange {
 // the field must be ignored (absent, malformed, or another unit), and invalid_argument beyond kMaxRangeCount.
 Result<std::optional<std::vector<ByteRange>>> parse_byte_ranges(std::string_view field, int64_t file_size);
 
-// A strong validator: file ids are never reused and content never changes (R3).
-std::string format_etag(FileId file_id);
-
 // True if an If-Match or If-None-Match field is "*" or lists `etag`.
 bool matches_etag(std::string_view field, std::string_view etag, bool accepts_weak);
 

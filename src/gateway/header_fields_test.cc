@@ -38,7 +38,7 @@ TEST(ByteRanges, LimitsTheRangeCount) {
 }
 
 TEST(Etag, ComparesStronglyOrWeakly) {
-  const std::string etag = format_etag(FileId{7});
+  const std::string etag = R"("7")";
   EXPECT_TRUE(matches_etag(R"("6", "7")", etag, false));
   EXPECT_TRUE(matches_etag("*", etag, false));
   EXPECT_TRUE(matches_etag(R"(W/"7")", etag, true));

@@ -2,7 +2,6 @@
 
 #include <pugixml.hpp>
 
-#include "gateway/header_fields.h"
 #include "http/message.h"
 
 namespace fta::gateway {
@@ -25,7 +24,7 @@ std::string format_response_element(std::string_view path, const catalog::Entry&
       entry.is_directory
           ? "<D:resourcetype><D:collection/></D:resourcetype>"
           : fmt::format("<D:resourcetype/><D:getcontentlength>{}</D:getcontentlength><D:getetag>{}</D:getetag>",
-                        entry.size, format_etag(entry.file_id));
+                        entry.size, http::format_etag(entry.file_id));
   return fmt::format(
       "<D:response><D:href>{}</D:href><D:propstat><D:prop>{}<D:getlastmodified>{}</D:getlastmodified></D:prop>"
       "<D:status>HTTP/1.1 200 OK</D:status></D:propstat></D:response>\n",

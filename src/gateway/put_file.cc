@@ -167,7 +167,7 @@ Status handle_put(const Call& call) {
   const auto outcome = receive_file(call);
   if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));
   return call.exchange.send_response(
-      {201, {{"ETag", format_etag(outcome->file_id)}, {"Digest", http::format_digest(outcome->adler32)}}});
+      {201, {{"ETag", http::format_etag(outcome->file_id)}, {"Digest", http::format_digest(outcome->adler32)}}});
 }
 
 }  // namespace fta::gateway

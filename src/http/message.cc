@@ -172,6 +172,8 @@ Result<std::optional<uint32_t>> parse_digest(std::string_view field) {
 
 std::string format_digest(uint32_t adler32) { return fmt::format("adler32={:08x}", adler32); }
 
+std::string format_etag(FileId file_id) { return fmt::format("\"{}\"", file_id); }
+
 std::string format_http_date(double unix_time_s) {
   const auto time = static_cast<std::time_t>(unix_time_s);
   std::tm fields{};

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/ids.h"
 #include "common/json.h"
 #include "common/result.h"
 
@@ -77,6 +78,9 @@ std::vector<std::string> split_list(std::string_view field);
 // invalid_argument, because the client expects a check that cannot be made.
 Result<std::optional<uint32_t>> parse_digest(std::string_view field);
 std::string format_digest(uint32_t adler32);
+
+// A strong validator: file ids are never reused and content never changes (R3).
+std::string format_etag(FileId file_id);
 
 // Formats an IMF-fixdate, as in Last-Modified.
 std::string format_http_date(double unix_time_s);
