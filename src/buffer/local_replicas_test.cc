@@ -11,6 +11,7 @@
 #include "buffer/peers.h"
 #include "buffer/replica_routes.h"
 #include "common/random.h"
+#include "http/testing.h"
 
 namespace fta::buffer {
 namespace {
@@ -191,7 +192,8 @@ class PeersTest : public LocalReplicasTest {
       *http::Server::start({}, std::bind_front(&PeersTest::handle_request, this));
   const std::string url = fmt::format("http://127.0.0.1:{}", server->get_port());
   const http::Client client;
-  Peers peers{client, {}, 1};
+  std::atomic<bool> is_member = true;
+  Peers peers{client, {}, 1, [this](const std::string&) { return is_member.load(); }};
 };
 
 TEST_F(PeersTest, StoresAndReadsAReplicaOfUnknownSize) {
@@ -217,6 +219,15 @@ TEST_F(PeersTest, AvoidsAnUnresponsiveNodeUntilItAnswers) {
   is_paused = false;
   for (int attempt = 0; attempt < 3000 && !peers.is_reachable(url); ++attempt) sleep_for(0.01);
   EXPECT_TRUE(peers.is_reachable(url));
+}
+
+TEST_F(PeersTest, ForgetsAnUnresponsiveNodeThatWasRemoved) {
+  is_paused = true;
+  EXPECT_FALSE(peers.open_sink(url, {.key = {ReplicaId{1}, kFileId}}));
+  EXPECT_FALSE(peers.is_reachable(url));
+  is_member = false;
+  EXPECT_TRUE(http::wait_until([&] { return peers.is_reachable(url); }));
+  is_paused = false;
 }
 
 }  // namespace

@@ -145,9 +145,11 @@ class Peers::Reader final : public ReplicaReader {
   const std::unique_ptr<char[]> buffer_;
 };
 
-Peers::Peers(const http::Client& client, http::ClientOptions probe_options, double probe_timeout_s)
+Peers::Peers(const http::Client& client, http::ClientOptions probe_options, double probe_timeout_s,
+             UrlPredicate is_member)
     : client_(client),
       probe_client_(set_timeouts(std::move(probe_options), probe_timeout_s)),
+      is_member_(std::move(is_member)),
       prober_(run_periodically(kProbeIntervalS, [this](const std::stop_token&) { probe_nodes(); })) {}
 
 Result<std::unique_ptr<ReplicaSink>> Peers::open_sink(const std::string& url, const SinkRequest& request) {
@@ -187,6 +189,7 @@ void Peers::probe_nodes() {
   std::erase_if(probes_, [](const auto& probe) { return !probe.second.valid(); });
 
   std::unique_lock lock(mutex_);
+  std::erase_if(unreachable_urls_, std::not_fn(is_member_));
   std::set<std::string> urls = unreachable_urls_;
   for (Connection* connection : connections_) {
     if (connection->blocked_since_s > get_monotonic_s() - kBlockedBeforeProbeS) continue;

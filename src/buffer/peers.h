@@ -1,6 +1,7 @@
 // Streams to other buffer nodes, and the detection of nodes that have stopped answering.
 #pragma once
 
+#include <functional>
 #include <future>
 #include <map>
 #include <mutex>
@@ -17,8 +18,11 @@ namespace fta::buffer {
 // Thread-safe; must outlive its streams.
 class Peers {
  public:
-  // `probe_options` are those of `client`, without a token.
-  Peers(const http::Client& client, http::ClientOptions probe_options, double probe_timeout_s);
+  using UrlPredicate = std::function<bool(const std::string&)>;
+
+  // `probe_options` are those of `client`, without a token. An unreachable URL is forgotten once `is_member` rejects
+  // it.
+  Peers(const http::Client& client, http::ClientOptions probe_options, double probe_timeout_s, UrlPredicate is_member);
 
   // `url` is a node's URL. Returns once the node has reserved the space.
   Result<std::unique_ptr<ReplicaSink>> open_sink(const std::string& url, const SinkRequest& request);
@@ -36,6 +40,7 @@ class Peers {
 
   const http::Client& client_;
   const http::Client probe_client_;
+  const UrlPredicate is_member_;
   mutable std::mutex mutex_;
   std::set<Connection*> connections_;
   std::set<std::string> unreachable_urls_;

@@ -23,6 +23,11 @@ const NodeInfo* find_node(const catalog::NodeList& list, NodeId node_id) {
   return found == list.nodes.end() ? nullptr : &*found;
 }
 
+bool is_member(const catalog::Membership& membership, const std::string& url) {
+  return std::ranges::any_of(membership.get_nodes()->nodes,
+                             [&](const NodeInfo& node) { return node.url == url && !node.is_removed; });
+}
+
 // Copies one stream to its sinks, and checks its length first, so that a wrong one is not taken for a node's failure.
 class SinkGroup {
  public:
@@ -97,7 +102,8 @@ ReplicaClient::ReplicaClient(node::NodeContext& context, LocalReplicas* local)
     : context_(context),
       local_(local),
       peers_(std::make_unique<Peers>(context.client, node::make_client_options(context.config),
-                                     context.config.settings.peer_timeout_s)) {}
+                                     context.config.settings.peer_timeout_s,
+                                     std::bind_front(is_member, std::cref(context.membership)))) {}
 
 ReplicaClient::~ReplicaClient() = default;
 
