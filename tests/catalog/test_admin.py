@@ -23,10 +23,10 @@ def test_queue_counts_are_exact_before_and_after_folding(catalog):
 
 
 def test_counters_outlive_their_incarnation(catalog):
-    for mount_count in (3, 4):
+    for mount_count in (3, 4, 5):
         node = catalog.register("restarted", "tape")
         catalog.require("send_heartbeat", **node, report={"counters": {"mount_count": mount_count}, "alarms": []})
-    assert catalog.require("get_status")["tape"]["mount_count"] == 7
+    assert catalog.require("get_status")["tape"]["mount_count"] == 12
 
 
 def test_archive_explanations(catalog):

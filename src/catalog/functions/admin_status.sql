@@ -91,8 +91,7 @@ END $$;
 
 CREATE FUNCTION get_status(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  counters jsonb := (SELECT jsonb_object_agg(key, total)
-                     FROM (SELECT key, sum(value::numeric) total FROM incarnations, jsonb_each(report->'counters') GROUP BY key) totals);
+  counters jsonb := sum_counters(ARRAY(SELECT unnest(ARRAY[past_counters, report->'counters']) FROM node_reports));
 BEGIN
   RETURN jsonb_build_object(
     'now_s', get_time(), 'counters', counters, 'buffer', get_buffer_status(), 'tape', get_tape_status(counters),

@@ -53,15 +53,21 @@ BEGIN
                               WHERE NOT is_aborted AND (file_id >> 36 = node.incarnation OR node.node_id = ANY (node_ids))));
 END $$;
 
+-- Adds up objects of numbers, key by key.
+CREATE FUNCTION sum_counters(counter_sets jsonb[]) RETURNS jsonb LANGUAGE sql IMMUTABLE
+RETURN (SELECT jsonb_object_agg(key, total)
+        FROM (SELECT key, sum(value::numeric) total FROM unnest(counter_sets) counters, jsonb_each(counters) GROUP BY key) totals);
+
 CREATE FUNCTION register_node(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   previous nodes;
+  ended incarnations;
   started incarnations;
 BEGIN
   SELECT * INTO previous FROM nodes WHERE name = request->>'name' FOR UPDATE;
-  INSERT INTO incarnations (process_token, heartbeat_count)
-  VALUES (request->>'process_token',
-          coalesce((SELECT heartbeat_count FROM incarnations WHERE incarnation = previous.incarnation FOR UPDATE), 0) + 1)
+  SELECT * INTO ended FROM incarnations WHERE incarnation = previous.incarnation FOR UPDATE;
+  INSERT INTO incarnations (process_token, heartbeat_count, past_counters)
+  VALUES (request->>'process_token', coalesce(ended.heartbeat_count, 0) + 1, sum_counters(ARRAY[ended.past_counters, ended.report->'counters']))
   ON CONFLICT DO NOTHING RETURNING * INTO started;
   IF FOUND THEN
     PERFORM revoke_node_work(previous);
@@ -101,13 +107,14 @@ BEGIN
 END $$;
 
 CREATE VIEW node_reports AS
-SELECT nodes.*, lease.heartbeat_count, lease.report
+SELECT nodes.*, lease.heartbeat_count, lease.past_counters, lease.report
 FROM nodes, LATERAL (SELECT * FROM incarnations WHERE incarnation = nodes.incarnation OFFSET 0) lease;
 
 CREATE FUNCTION list_nodes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (SELECT jsonb_build_object('term', term, 'leader_incarnation', incarnation, 'nodes', (
-            SELECT jsonb_agg(to_jsonb(node) - 'report' || jsonb_build_object('buffer', CASE role WHEN 'buffer' THEN report->'buffer' END)
+            SELECT jsonb_agg(to_jsonb(node) - '{past_counters, report}'::text[]
+                             || jsonb_build_object('buffer', CASE role WHEN 'buffer' THEN report->'buffer' END)
                              ORDER BY node_id)
             FROM node_reports node))
           FROM leader);

@@ -44,6 +44,7 @@ CREATE TABLE incarnations (
   node_id int,
   process_token text UNIQUE,
   heartbeat_count bigint NOT NULL DEFAULT 0,  -- Continues from the node's previous incarnation.
+  past_counters jsonb,  -- The sums of the counters that the node's previous incarnations last reported.
   report jsonb NOT NULL DEFAULT '{}'
 ) WITH (fillfactor = 20);
 
