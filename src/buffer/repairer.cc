@@ -113,8 +113,7 @@ Status Repairer::check_suspect(const ReplicaRecord& replica, const std::stop_tok
 
 // Succeeds if the file is deleted, has a healthy tape copy, or can be read in full from another node.
 Status Repairer::check_other_copy(const ReplicaRecord& replica) {
-  auto entry =
-      context_.get_catalog().call(catalog::LookUpEntry{.file_id = replica.file_id, .include_tape_copies = true});
+  auto entry = context_.get_catalog().call(catalog::LookUpEntry{.file_id = replica.file_id, .include_details = true});
   if (!entry) return entry.error().code == ErrorCode::not_found ? Status() : tl::unexpected(entry.error());
   if (std::ranges::any_of(entry->tape_copies, &catalog::TapeCopy::is_healthy)) return {};
   std::erase_if(entry->replicas, [&](const auto& location) { return location.replica_id == replica.replica_id; });

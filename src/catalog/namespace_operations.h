@@ -48,7 +48,7 @@ struct Entry {
   uint32_t adler32 = 0;
   Locality locality = Locality::none;
   std::vector<ReplicaLocation> replicas;  // LookUpEntry only: those on live, reconciled nodes.
-  std::vector<TapeCopy> tape_copies;      // LookUpEntry with include_tape_copies only.
+  std::vector<TapeCopy> tape_copies;      // LookUpEntry with include_details only.
   std::optional<uint32_t> crc32c;         // The same. Absent for an imported file.
   FTA_FIELDS(Entry, name, is_directory, created_at_s, storage_class, is_protected, file_id, size, adler32, locality,
              replicas, tape_copies, crc32c)
@@ -59,8 +59,8 @@ struct LookUpEntry {
   FTA_OPERATION(look_up_entry, batched, Entry)
   std::string path;
   FileId file_id;
-  bool include_tape_copies = false;
-  FTA_FIELDS(LookUpEntry, path, file_id, include_tape_copies)
+  bool include_details = false;
+  FTA_FIELDS(LookUpEntry, path, file_id, include_details)
 };
 
 struct PathLocality {

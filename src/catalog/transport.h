@@ -11,7 +11,7 @@
 
 namespace fta::catalog {
 
-// Returns the error that a SQL function returned with fail(), or else the response.
+// Returns the error that a SQL function returned with make_error(), or else the response.
 Result<json::value> unwrap_response(json::value response);
 
 // Thread-safe.

@@ -93,7 +93,7 @@ Result<json::value> Client::post_json(const std::string& target, std::string bod
 }
 
 Result<catalog::Entry> Client::get_entry(const std::string& path, const CallOptions& options) {
-  return call<catalog::Entry>(kStatTarget, catalog::LookUpEntry{.path = path, .include_tape_copies = true}, options);
+  return call<catalog::Entry>(kStatTarget, catalog::LookUpEntry{.path = path, .include_details = true}, options);
 }
 
 Status Client::list_directory(const std::string& path, const std::function<Status(const catalog::Entry&)>& visit,

@@ -85,7 +85,7 @@ class LibraryAudit {
   Status audit_tape(const TapeInfo& tape, bool is_deep) {
     ++report.checked_count;
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context_, library_, tape));
-    if (finding.kind != TapeFinding::Kind::sound) {
+    if (finding.kind != TapeFinding::Kind::consistent) {
       add_violation(finding.kind == TapeFinding::Kind::loss ? "short_tape" : "catalog_conflict", tape, finding.detail);
       return {};
     }
@@ -144,7 +144,7 @@ Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
   return visit_tapes(context.get_catalog(), library, [&](const TapeInfo& tape) -> Status {
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context, library, tape));
     if (finding.kind == TapeFinding::Kind::catalog_conflict) context.membership.halt_cluster(finding.detail);
-    if (finding.kind == TapeFinding::Kind::sound) return report_tail(context.get_catalog(), library, tape);
+    if (finding.kind == TapeFinding::Kind::consistent) return report_tail(context.get_catalog(), library, tape);
     spdlog::error("tape {} has lost data: {}", tape.name, finding.detail);
     FTA_TRY(context.get_catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length}));
     return {};

@@ -75,7 +75,7 @@ Result<TapeFinding> check_tape(Drive& drive, const std::string& cluster_id, cons
     return TapeFinding{Kind::catalog_conflict, *conflict};
   }
   TapeFinding finding = FTA_TRY(check_label(drive, {cluster_id, tape.tape_id, tape.generation}, tape));
-  if (finding.kind != Kind::sound) return finding;
+  if (finding.kind != Kind::consistent) return finding;
   if (const int64_t end_of_data = FTA_TRY(drive.get_device().get_end_of_data()); end_of_data < tape.end_position) {
     return TapeFinding{Kind::loss, fmt::format("the tape has {} of {} bytes", end_of_data, tape.end_position),
                        get_intact_length(end_of_data, memory, tape)};

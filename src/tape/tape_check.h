@@ -15,13 +15,13 @@ int64_t get_intact_length(int64_t limit, const std::optional<CartridgeMemory>& m
 
 struct TapeFinding {
   enum class Kind {
-    sound,
+    consistent,
     catalog_conflict,  // Halt the cluster.
     other_tape,        // The cartridge must not be overwritten, and it does not hold this tape's files.
     loss,              // The data after intact_length is gone.
     unreadable,        // As loss, unless the drive is what corrupts the data.
   };
-  Kind kind = Kind::sound;
+  Kind kind = Kind::consistent;
   std::string detail;
   int64_t intact_length = 0;
 };

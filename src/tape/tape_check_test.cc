@@ -35,25 +35,25 @@ class TapeCheckTest : public LibraryTest {
 };
 
 TEST_F(TapeCheckTest, DoesNotRepeatChecksWhileTheTapeStaysLoaded) {
-  EXPECT_EQ(find_problem().kind, Kind::sound);
+  EXPECT_EQ(find_problem().kind, Kind::consistent);
   EXPECT_EQ(drive.get_status().head_position, tape.end_position);
   take_elapsed_s();
-  EXPECT_EQ(find_problem().kind, Kind::sound);
+  EXPECT_EQ(find_problem().kind, Kind::consistent);
   EXPECT_EQ(take_elapsed_s(), 0);
 }
 
 TEST_F(TapeCheckTest, ReadNeedsOnlyTheLabel) {
-  EXPECT_EQ(find_problem(false).kind, Kind::sound);
+  EXPECT_EQ(find_problem(false).kind, Kind::consistent);
   EXPECT_EQ(drive.get_status().head_position, kLabelBytes);
 }
 
 TEST_F(TapeCheckTest, UnrecordedTailAndReclaimedTapeAreSound) {
   tape.end_position = first_end_position;
   mounted.last_file_id = FileId{1};
-  EXPECT_EQ(find_problem().kind, Kind::sound);
+  EXPECT_EQ(find_problem().kind, Kind::consistent);
   tape.generation = 3;
   tape.end_position = 0;
-  EXPECT_EQ(find_problem().kind, Kind::sound);
+  EXPECT_EQ(find_problem().kind, Kind::consistent);
 }
 
 TEST_F(TapeCheckTest, CatalogBehindTheMemoryIsAConflict) {

@@ -87,7 +87,7 @@ class Catalog(Session):
         self.require("delete_entry", identity=self.create_identity(), path=path, is_recursive=True)
 
     def look_up(self, path):
-        return self.call("look_up_entry", path=path, include_tape_copies=True)
+        return self.call("look_up_entry", path=path, include_details=True)
 
     def mount(self, tape_id, kind, is_repack=False):
         server = self.servers[(tape_id - 1) // 3]

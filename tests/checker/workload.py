@@ -58,7 +58,7 @@ def is_refused(operation: Record) -> bool:
 
 
 def create_stat_request(path: str) -> Request:
-    return create_json_request("/api/files/stat", {"path": path, "include_tape_copies": True})
+    return create_json_request("/api/files/stat", {"path": path, "include_details": True})
 
 
 def stat_file(client: RecordingClient, path: str) -> Record:

@@ -37,13 +37,13 @@ BEGIN
 END $$;
 
 -- An expected failure is a value, not an exception, so that the rest of the batch commits. Return it before any change.
-CREATE FUNCTION fail(code text, message text) RETURNS jsonb LANGUAGE sql STABLE
+CREATE FUNCTION make_error(code text, message text) RETURNS jsonb LANGUAGE sql STABLE
 RETURN jsonb_build_object('error_code', code, 'error_message', message);
 
-CREATE FUNCTION fail_fenced(token text) RETURNS jsonb LANGUAGE sql STABLE
-RETURN fail('fenced', 'the ' || token || ' has been revoked');
+CREATE FUNCTION make_fenced_error(token text) RETURNS jsonb LANGUAGE sql STABLE
+RETURN make_error('fenced', 'the ' || token || ' has been revoked');
 
-CREATE FUNCTION count_items(item_count bigint) RETURNS jsonb LANGUAGE sql STABLE
+CREATE FUNCTION make_item_count(item_count bigint) RETURNS jsonb LANGUAGE sql STABLE
 RETURN jsonb_build_object('item_count', item_count);
 
 CREATE FUNCTION get_time() RETURNS float8 LANGUAGE sql STABLE RETURN date_part('epoch', statement_timestamp());
@@ -106,7 +106,7 @@ BEGIN
   PERFORM pg_advisory_xact_lock(uuid_hash_extended(key, 0));
   SELECT * INTO stored FROM request_outcomes WHERE request_key = key;
   IF stored.fingerprint <> md5(fingerprint)::uuid THEN
-    RETURN fail('invalid_argument', 'this Idempotency-Key was already used for a different request');
+    RETURN make_error('invalid_argument', 'this Idempotency-Key was already used for a different request');
   END IF;
   RETURN stored.outcome;
 END $$;

@@ -42,8 +42,9 @@ BEGIN
 END $$;
 CREATE TRIGGER on_change AFTER INSERT OR UPDATE ON tapes FOR EACH ROW EXECUTE FUNCTION record_tape_change();
 
--- The exact totals, including the deltas that the leader has not folded yet.
+-- The exact totals, including the deltas that the leader has not folded yet. The age is an upper bound.
 CREATE VIEW queue_totals AS
-SELECT kind, key, user_name, sum(job_count)::bigint job_count, sum(byte_count)::bigint byte_count
+SELECT kind, key, user_name, sum(job_count)::bigint job_count, sum(byte_count)::bigint byte_count,
+       greatest(get_time() - min(oldest_at_s), 0) oldest_age_s
 FROM (TABLE queue_summaries UNION ALL SELECT * FROM queue_deltas WHERE kind > '') parts
 GROUP BY kind, key, user_name HAVING sum(job_count) <> 0;

@@ -105,7 +105,7 @@ BEGIN
 END $$;
 
 CREATE FUNCTION fail_not_found(path text) RETURNS jsonb LANGUAGE sql STABLE
-RETURN fail('not_found', path || ' does not exist');
+RETURN make_error('not_found', path || ' does not exist');
 
-CREATE FUNCTION fail_protected(path text) RETURNS jsonb LANGUAGE sql STABLE
-RETURN fail('protected_directory', path || ' is in, or contains, a directory that an operator has protected');
+CREATE FUNCTION make_protected_error(path text) RETURNS jsonb LANGUAGE sql STABLE
+RETURN make_error('protected_directory', path || ' is in, or contains, a directory that an operator has protected');

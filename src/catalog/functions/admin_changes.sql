@@ -2,12 +2,12 @@
 
 -- Returns the error for the first of `names` that is not among `known_names`, or null.
 CREATE FUNCTION check_names(noun text, names text[], known_names text[]) RETURNS jsonb LANGUAGE sql STABLE
-RETURN (SELECT fail('not_found', format('there is no %s named "%s"', noun, name))
+RETURN (SELECT make_error('not_found', format('there is no %s named "%s"', noun, name))
         FROM (SELECT unnest(names) EXCEPT SELECT unnest(known_names)) missing (name) ORDER BY name LIMIT 1);
 
 CREATE FUNCTION check_new_name(noun text, name text) RETURNS jsonb LANGUAGE sql STABLE
 RETURN CASE WHEN name !~ '^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$'
-            THEN fail('invalid_argument', format('%s name "%s" must be 1 to 64 letters, digits, dots, hyphens or underscores', noun, name)) END;
+            THEN make_error('invalid_argument', format('%s name "%s" must be 1 to 64 letters, digits, dots, hyphens or underscores', noun, name)) END;
 
 CREATE FUNCTION check_tape_names(names text[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -15,7 +15,7 @@ BEGIN
 END $$;
 
 CREATE FUNCTION check_directory(path text, id bigint) RETURNS jsonb LANGUAGE sql STABLE
-RETURN CASE WHEN id IS NULL THEN fail_not_found(path) WHEN is_file_id(id) THEN fail('not_a_directory', path || ' is a file') END;
+RETURN CASE WHEN id IS NULL THEN fail_not_found(path) WHEN is_file_id(id) THEN make_error('not_a_directory', path || ' is a file') END;
 
 -- sync_drives orders the mount of a drive that is down, or of a tape that is disabled, to stop.
 CREATE FUNCTION set_drives_up(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -27,7 +27,7 @@ BEGIN
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   drive_ids := ARRAY(SELECT drive_id FROM drives WHERE (request->'selects_all')::boolean OR name = ANY (names) ORDER BY drive_id FOR UPDATE);
   UPDATE drives SET is_up = (request->'is_up')::boolean WHERE drive_id = ANY (drive_ids);
-  RETURN count_items(cardinality(drive_ids));
+  RETURN make_item_count(cardinality(drive_ids));
 END $$;
 
 CREATE FUNCTION set_tapes_disabled(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -38,7 +38,7 @@ BEGIN
   IF check_tape_names(names) IS NOT NULL THEN RETURN check_tape_names(names); END IF;
   PERFORM lock_tapes(tape_ids);
   UPDATE tapes SET is_disabled = (request->'is_disabled')::boolean, retry_at_s = NULL WHERE tape_id = ANY (tape_ids);
-  RETURN count_items(cardinality(tape_ids));
+  RETURN make_item_count(cardinality(tape_ids));
 END $$;
 
 CREATE FUNCTION repack_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -49,7 +49,7 @@ BEGIN
   IF check_tape_names(names) IS NOT NULL THEN RETURN check_tape_names(names); END IF;
   PERFORM lock_tapes(tape_ids);
   PERFORM start_repack(id) FROM unnest(tape_ids) id;
-  RETURN count_items((SELECT count(*) FROM tapes WHERE tape_id = ANY (tape_ids) AND is_repacking));
+  RETURN make_item_count((SELECT count(*) FROM tapes WHERE tape_id = ANY (tape_ids) AND is_repacking));
 END $$;
 
 CREATE FUNCTION set_nodes_draining(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -59,7 +59,7 @@ DECLARE
 BEGIN
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   UPDATE nodes SET is_draining = (request->'is_draining')::boolean WHERE name = ANY (names);
-  RETURN count_items((SELECT count(*) FROM nodes WHERE name = ANY (names)));
+  RETURN make_item_count((SELECT count(*) FROM nodes WHERE name = ANY (names)));
 END $$;
 
 CREATE FUNCTION remove_nodes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -69,12 +69,12 @@ DECLARE
   refusal jsonb;
 BEGIN
   refusal := coalesce(check_names('node', names, ARRAY(SELECT name FROM nodes)), (
-    SELECT fail('invalid_argument', format('node %s is alive; only a dead node can be removed', name))
+    SELECT make_error('invalid_argument', format('node %s is alive; only a dead node can be removed', name))
     FROM nodes WHERE node_id = ANY (node_ids) AND is_alive LIMIT 1));
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   UPDATE nodes SET is_removed = true WHERE node_id = ANY (node_ids);
   DELETE FROM drives WHERE node_id = ANY (node_ids);
-  RETURN count_items(cardinality(node_ids));
+  RETURN make_item_count(cardinality(node_ids));
 END $$;
 
 -- Returns the error if two of the pools have tapes in one failure domain, counting a planned tape of `added_pool_id` in
@@ -82,8 +82,8 @@ END $$;
 CREATE FUNCTION check_failure_domains(class_name text, pool_ids int[], added_pool_id int, added_library_id int) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT fail('invalid_argument', format('pools %s of storage class %s would share the failure domain %s',
-                                                 string_agg(DISTINCT pool, ' and '), class_name, failure_domain))
+  RETURN (SELECT make_error('invalid_argument', format('pools %s of storage class %s would share the failure domain %s',
+                                                       string_agg(DISTINCT pool, ' and '), class_name, failure_domain))
           FROM (SELECT (SELECT name FROM pools WHERE pool_id = placed.pool_id) pool,
                        (SELECT failure_domain FROM libraries WHERE library_id = placed.library_id)
                 FROM (SELECT pool_id, library_id FROM tapes UNION SELECT added_pool_id, added_library_id) placed
@@ -112,9 +112,9 @@ BEGIN
   pool := (SELECT pool_id FROM pools WHERE name = pool_name);
   outcome := coalesce(
     check_names('library', ARRAY[request->>'library'], ARRAY[library.name]), check_new_name('pool', coalesce(pool_name, '')),
-    CASE WHEN tape_count NOT BETWEEN 1 AND 100000 THEN fail('invalid_argument', format('tape_count is %s; expected 1 to 100000', tape_count))
+    CASE WHEN tape_count NOT BETWEEN 1 AND 100000 THEN make_error('invalid_argument', format('tape_count is %s; expected 1 to 100000', tape_count))
          WHEN coalesce(capacity, 0) NOT BETWEEN 10000 AND 1e15
-         THEN fail('invalid_argument', format('capacity_bytes is %s; expected 10 kB to 1 PB', capacity)) END,
+         THEN make_error('invalid_argument', format('capacity_bytes is %s; expected 10 kB to 1 PB', capacity)) END,
     (SELECT refusal FROM storage_classes, check_failure_domains(name, pool_ids, pool, library.library_id) refusal
      WHERE pool = ANY (pool_ids) AND refusal IS NOT NULL LIMIT 1));
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
@@ -135,9 +135,9 @@ BEGIN
   refusal := coalesce(
     check_new_name('class', class_name), check_names('pool', pool_names, ARRAY(SELECT name FROM pools)),
     CASE WHEN pool_names = '{}' OR (SELECT count(DISTINCT name) < count(*) FROM unnest(pool_names) name)
-         THEN fail('invalid_argument', 'a storage class needs at least one pool, and a different pool for each copy') END,
+         THEN make_error('invalid_argument', 'a storage class needs at least one pool, and a different pool for each copy') END,
     check_failure_domains(class_name, new_pool_ids, NULL, NULL),
-    (SELECT fail('already_exists', format('storage class %s exists with other pools, and a class cannot change', name))
+    (SELECT make_error('already_exists', format('storage class %s exists with other pools, and a class cannot change', name))
      FROM storage_classes WHERE name = class_name AND pool_ids <> new_pool_ids));
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   INSERT INTO storage_classes (name, pool_ids) VALUES (class_name, new_pool_ids) ON CONFLICT DO NOTHING;

@@ -61,7 +61,7 @@ CREATE FUNCTION explain_file(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABL
 DECLARE id bigint := (resolve_path(request->>'path')).entry_id;
 BEGIN
   IF id IS NULL THEN RETURN fail_not_found(request->>'path'); END IF;
-  IF NOT is_file_id(id) THEN RETURN fail('is_a_directory', request->>'path' || ' is a directory'); END IF;
+  IF NOT is_file_id(id) THEN RETURN make_error('is_a_directory', request->>'path' || ' is a directory'); END IF;
   RETURN to_jsonb(ARRAY(
     SELECT reason || jsonb_build_object('job', job, 'waiting_s', get_age(created_at_s)) FROM (
       SELECT format('%s copy %s', CASE WHEN is_repack THEN 'rewrite' ELSE 'archive' END, copy_number) job, created_at_s,

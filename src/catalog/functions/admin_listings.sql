@@ -41,7 +41,7 @@ BEGIN
       'name', CASE kind WHEN 'recall' THEN (SELECT name FROM tapes WHERE tape_id = key) ELSE (SELECT name FROM pools WHERE pool_id = key) END,
       'oldest_age_s', CASE WHEN kind = 'recall' THEN oldest_age_s
                            WHEN kind <> 'held_archive' THEN get_age(get_oldest_archive_time(key::int, kind = 'repack_archive')) END)
-    FROM queue_ages WHERE kind NOT IN ('unarchived', 'pin')
+    FROM queue_totals WHERE kind NOT IN ('unarchived', 'pin')
     ORDER BY CASE WHEN kind = 'recall' THEN -oldest_age_s END NULLS FIRST, kind, key LIMIT (request->>'limit')::int));
 END $$;
 

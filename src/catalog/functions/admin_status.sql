@@ -1,12 +1,5 @@
 -- See status_operations.h. The functions are STABLE, so one status is one snapshot.
 
--- queue_totals with the bound on each queue's oldest job.
-CREATE VIEW queue_ages AS
-SELECT kind, key, user_name, sum(job_count)::bigint job_count, sum(byte_count)::bigint byte_count,
-       greatest(get_time() - min(oldest_at_s), 0) oldest_age_s
-FROM (TABLE queue_summaries UNION ALL SELECT * FROM queue_deltas WHERE kind > '') parts
-GROUP BY kind, key, user_name HAVING sum(job_count) <> 0;
-
 CREATE VIEW drive_states AS
 SELECT drives.*, node.name node_name,
        CASE WHEN NOT is_up THEN 'down' WHEN NOT node.is_alive THEN 'offline' WHEN is_faulty THEN 'faulty' ELSE 'up' END state,
@@ -101,7 +94,7 @@ BEGIN
         'archive_jobs', sum(job_count) FILTER (WHERE kind <> 'recall'), 'archive_bytes', sum(byte_count) FILTER (WHERE kind <> 'recall'),
         'recall_jobs', sum(job_count) FILTER (WHERE kind = 'recall'), 'recall_bytes', sum(byte_count) FILTER (WHERE kind = 'recall'),
         'oldest_recall_age_s', max(oldest_age_s) FILTER (WHERE kind = 'recall'))
-      FROM queue_ages WHERE kind NOT IN ('unarchived', 'pin')),
+      FROM queue_totals WHERE kind NOT IN ('unarchived', 'pin')),
     'reclaim', (
       SELECT jsonb_build_object(
         'pending_purges', purge_count, 'repacking_tape_count', repacking_count, 'deadline_s', request->'reclaim_deadline_s',

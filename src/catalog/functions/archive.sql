@@ -112,7 +112,7 @@ DECLARE
   is_repair boolean;
   repair_space_bytes float8;
 BEGIN
-  IF mount.mount_id IS NULL THEN RETURN fail_fenced('mount'); END IF;
+  IF mount.mount_id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
   -- A repeat waits for the first attempt, and then only returns its jobs.
   PERFORM pg_advisory_xact_lock(claim);
   is_complete := EXISTS (SELECT FROM archive_jobs WHERE mount_id = mount.mount_id AND claim_id = claim);
@@ -179,7 +179,7 @@ DECLARE
   id bigint := request->>'file_id';
   unreadable_ids bigint[];
 BEGIN
-  IF mount.mount_id IS NULL THEN RETURN fail_fenced('mount'); END IF;
+  IF mount.mount_id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
   IF NOT EXISTS (SELECT FROM replicas WHERE file_id = id) THEN unreadable_ids := lock_files(ARRAY[id]); END IF;
   UPDATE archive_jobs SET mount_id = NULL, claim_id = NULL, attempt_count = attempt_count + 1,
                           retry_at_s = get_time() + (request->'retry_delay_s')::float8
@@ -252,13 +252,13 @@ DECLARE
   tape tapes;
   total record;
 BEGIN
-  IF mount.mount_id IS NULL OR mount.kind NOT IN ('write', 'erase') THEN RETURN fail_fenced('mount'); END IF;
+  IF mount.mount_id IS NULL OR mount.kind NOT IN ('write', 'erase') THEN RETURN make_fenced_error('mount'); END IF;
   PERFORM lock_for_record_segments(jsonb_build_array(request));
   SELECT * INTO tape FROM tapes WHERE tape_id = mount.tape_id AND generation = (request->>'generation')::bigint;
   IF tape.end_position = new_end_position THEN RETURN '{}'; END IF;  -- A repeat.
   IF tape.end_position IS DISTINCT FROM start_position OR new_end_position < start_position THEN
-    RETURN fail('fenced', format('the batch starts at %s, but the recorded end of data in generation %s is %s',
-                                 start_position, request->>'generation', tape.end_position));
+    RETURN make_error('fenced', format('the batch starts at %s, but the recorded end of data in generation %s is %s',
+                                       start_position, request->>'generation', tape.end_position));
   END IF;
   IF start_position = 0 THEN  -- The label has replaced the previous generation.
     UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, verified_at_s = get_time() WHERE tape_id = tape.tape_id;

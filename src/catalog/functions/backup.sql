@@ -14,6 +14,6 @@ BEGIN
     IF check_halt() IS NOT NULL THEN RETURN check_halt(); END IF;  -- The backup nodes have exited.
     PERFORM pg_sleep(0.001);
   END LOOP;
-  RETURN fail('unavailable', CASE WHEN needs_backup AND is_on_backup IS NOT TRUE THEN 'no backup node' ELSE 'no standby' END
-                             || ' has received the commit');
+  RETURN make_error('unavailable', CASE WHEN needs_backup AND is_on_backup IS NOT TRUE THEN 'no backup node' ELSE 'no standby' END
+                                   || ' has received the commit');
 END $$;

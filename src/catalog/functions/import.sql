@@ -22,7 +22,7 @@ BEGIN
   IF EXISTS (SELECT FROM files WHERE file_id = last_file.file_id) THEN RETURN '{}'; END IF;  -- A repeat.
   IF last_file.file_id IS NULL OR EXISTS (SELECT FROM mounts WHERE tape_id = ANY (tape_ids))
      OR ARRAY(SELECT pool_id FROM tapes WHERE tape_id = ANY (tape_ids) AND is_scratch ORDER BY 1) <> class.pool_ids THEN
-    RETURN fail('precondition_failed', 'an import needs files, and one idle scratch tape in each pool of the default class');
+    RETURN make_error('precondition_failed', 'an import needs files, and one idle scratch tape in each pool of the default class');
   END IF;
   FOR directory IN SELECT get_parent_path(path) path, array_agg(file_id) file_ids, array_agg(get_base_name(path)) names
                    FROM unnest(imported) GROUP BY 1 ORDER BY 1 LOOP
@@ -40,5 +40,5 @@ BEGIN
   WHERE tape_id = ANY (tape_ids);
   RETURN '{}';
 EXCEPTION WHEN unique_violation OR not_null_violation THEN
-  RETURN fail('already_exists', 'an imported path already exists, or lies below a file');
+  RETURN make_error('already_exists', 'an imported path already exists, or lies below a file');
 END $$;

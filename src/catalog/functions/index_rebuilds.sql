@@ -19,7 +19,7 @@ WHERE indrelid = ANY ('{entries, files, replicas, segments}'::regclass[]);
 CREATE FUNCTION get_index_statement(request jsonb) RETURNS jsonb LANGUAGE plpgsql
 SET enable_seqscan = on SET enable_hashjoin = on AS $$
 BEGIN
-  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   RETURN jsonb_build_object('sql', (
     SELECT format(CASE WHEN is_valid THEN 'REINDEX INDEX CONCURRENTLY %s' ELSE 'DROP INDEX CONCURRENTLY IF EXISTS %s' END,
                   index_name)

@@ -26,12 +26,12 @@ BEGIN
   RETURN ARRAY(
     SELECT coalesce(
       (SELECT description || jsonb_build_object('replicas', (SELECT replica_locations FROM file_states WHERE file_id = id))
-              || CASE WHEN include_tape_copies AND NOT is_directory THEN describe_file_details(id) ELSE '{}' END
+              || CASE WHEN include_details AND NOT is_directory THEN describe_file_details(id) ELSE '{}' END
        FROM described_entries WHERE entry_id = id),
-      CASE WHEN requested_id IS NULL THEN fail_not_found(path) ELSE fail('not_found', format('file %s has been deleted', requested_id)) END)
-    FROM (SELECT path, include_tape_copies, file_id requested_id,
+      CASE WHEN requested_id IS NULL THEN fail_not_found(path) ELSE make_error('not_found', format('file %s has been deleted', requested_id)) END)
+    FROM (SELECT path, include_details, file_id requested_id,
                  CASE WHEN file_id IS NULL THEN (resolve_path(path)).entry_id WHEN get_path(file_id) IS NOT NULL THEN file_id END id
-          FROM jsonb_to_recordset(requests) request (path text, file_id bigint, include_tape_copies boolean) OFFSET 0) resolved);
+          FROM jsonb_to_recordset(requests) request (path text, file_id bigint, include_details boolean) OFFSET 0) resolved);
 END $$;
 
 CREATE FUNCTION get_localities(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -47,7 +47,7 @@ DECLARE
   after_name text := request->>'after_name';
 BEGIN
   IF directory_id IS NULL THEN RETURN fail_not_found(request->>'path'); END IF;
-  IF is_file_id(directory_id) THEN RETURN fail('not_a_directory', request->>'path' || ' is a file'); END IF;
+  IF is_file_id(directory_id) THEN RETURN make_error('not_a_directory', request->>'path' || ' is a file'); END IF;
   IF (request->>'skip_count')::int > 0 THEN
     after_name := (SELECT name FROM entries WHERE parent_id = directory_id AND name > after_name
                    ORDER BY name OFFSET (request->>'skip_count')::int - 1 LIMIT 1);

@@ -15,7 +15,7 @@ DECLARE
   drive_names text[] := to_text_array(request->'drive_names');
   library libraries;
 BEGIN
-  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   INSERT INTO libraries (name, failure_domain) VALUES (request->>'library', request->>'failure_domain')
   ON CONFLICT DO NOTHING RETURNING * INTO library;
   IF FOUND THEN
@@ -46,7 +46,7 @@ END $$;
 CREATE FUNCTION sync_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE node int := lock_incarnation(request);
 BEGIN
-  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM store_drive_status(status) FROM jsonb_array_elements(request->'statuses') status ORDER BY status->'drive_id';
   RETURN to_jsonb(ARRAY(
     SELECT (SELECT jsonb_build_object(
@@ -70,7 +70,7 @@ CREATE FUNCTION begin_mount(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE tape tapes;
 BEGIN
   UPDATE mounts SET has_begun = true WHERE mount_id = (request->>'mount_id')::bigint RETURNING tape_id INTO tape.tape_id;
-  IF NOT FOUND THEN RETURN fail_fenced('mount'); END IF;
+  IF NOT FOUND THEN RETURN make_fenced_error('mount'); END IF;
   SELECT * INTO tape FROM tapes WHERE tape_id = tape.tape_id FOR UPDATE;
   RETURN jsonb_build_object('tape', tape, 'last_file_id', tape.last_file_id);
 END $$;

@@ -35,8 +35,8 @@ END $$;
 -- Returns the reason why `path` cannot be moved or deleted, or null.
 CREATE FUNCTION check_removal(path text, target resolution) RETURNS jsonb LANGUAGE sql STABLE
 RETURN CASE WHEN target.entry_id IS NULL THEN fail_not_found(path)
-            WHEN target.entry_id = 1 THEN fail('invalid_argument', 'the root directory cannot be moved or deleted')
-            WHEN target.is_protected THEN fail_protected(path) END;
+            WHEN target.entry_id = 1 THEN make_error('invalid_argument', 'the root directory cannot be moved or deleted')
+            WHEN target.is_protected THEN make_protected_error(path) END;
 
 CREATE FUNCTION make_directory(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -48,9 +48,9 @@ BEGIN
   PERFORM lock_namespace(false);
   directory_id := (resolve_path(get_parent_path(path))).entry_id;
   IF directory_id IS NULL OR is_file_id(directory_id) THEN
-    outcome := fail('parent_missing', get_parent_path(path) || ' is not an existing directory');
+    outcome := make_error('parent_missing', get_parent_path(path) || ' is not an existing directory');
   ELSIF path = '/' OR NOT insert_entry(nextval('directory_ids'), directory_id, get_base_name(path)) THEN
-    outcome := fail('already_exists', path || ' already exists');
+    outcome := make_error('already_exists', path || ' already exists');
   END IF;
   RETURN store_outcome(request, 'mkdir ' || path, coalesce(outcome, '{}'));
 END $$;
@@ -68,7 +68,7 @@ BEGIN
   source := lock_and_resolve(source_path);
   outcome := check_removal(source_path, source);
   IF outcome IS NULL AND starts_with(destination_path || '/', source_path || '/') THEN
-    outcome := fail('invalid_argument', format('%s cannot be moved to itself or below itself', source_path));
+    outcome := make_error('invalid_argument', format('%s cannot be moved to itself or below itself', source_path));
   END IF;
   IF outcome IS NULL THEN
     DELETE FROM entries WHERE entry_id = source.entry_id RETURNING * INTO moved;
@@ -93,7 +93,7 @@ BEGIN
   outcome := check_removal(path, target);
   IF outcome IS NULL AND NOT (request->'is_recursive')::boolean
      AND EXISTS (SELECT FROM entries WHERE parent_id = target.entry_id) THEN
-    outcome := fail('directory_not_empty', path || ' is not empty');
+    outcome := make_error('directory_not_empty', path || ' is not empty');
   END IF;
   IF outcome IS NULL THEN
     DELETE FROM entries WHERE entry_id = target.entry_id;
@@ -172,7 +172,7 @@ BEGIN
               FROM unnest(paths) path WHERE has_files GROUP BY 1 ORDER BY 1) directories,
              LATERAL (SELECT detach_files(parent_path, names) detached OFFSET 0) calls) detached_files;
   IF protected_path IS NOT NULL THEN
-    outcome := fail_protected(protected_path);
+    outcome := make_protected_error(protected_path);
     RAISE SQLSTATE 'FTA01';
   END IF;
   IF cardinality(deleted_ids) < cardinality(paths) THEN

@@ -18,8 +18,8 @@ DECLARE
                                      FROM nodes WHERE name = request->>'node_name'), 0);
 BEGIN
   IF (SELECT cluster_id FROM cluster) <> request->>'cluster_id' THEN
-    RETURN fail('halted', format('the catalog belongs to cluster %s, not %s', (SELECT cluster_id FROM cluster),
-                                 request->>'cluster_id'));
+    RETURN make_error('halted', format('the catalog belongs to cluster %s, not %s', (SELECT cluster_id FROM cluster),
+                                       request->>'cluster_id'));
   END IF;
   IF recorded_count < (request#>'{position,heartbeat_count}')::bigint
      OR pg_current_xact_id()::text::bigint <= (request#>'{position,transaction_id}')::bigint THEN
@@ -31,7 +31,7 @@ END $$;
 
 CREATE FUNCTION check_halt() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT fail('halted', halt_reason) FROM cluster WHERE halt_reason IS NOT NULL);
+  RETURN (SELECT make_error('halted', halt_reason) FROM cluster WHERE halt_reason IS NOT NULL);
 END $$;
 
 CREATE FUNCTION halt_cluster(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -95,10 +95,10 @@ DECLARE
 BEGIN
   IF check_halt() IS NOT NULL THEN RETURN check_halt(); END IF;
   SELECT * INTO node FROM nodes WHERE incarnation = (request->>'incarnation')::bigint;
-  IF NOT FOUND THEN RETURN fail_fenced('incarnation'); END IF;
+  IF NOT FOUND THEN RETURN make_fenced_error('incarnation'); END IF;
   IF NOT node.is_alive THEN
     UPDATE nodes SET is_alive = true WHERE incarnation = node.incarnation AND NOT is_removed;
-    IF NOT FOUND THEN RETURN fail_fenced('incarnation'); END IF;
+    IF NOT FOUND THEN RETURN make_fenced_error('incarnation'); END IF;
     PERFORM start_repair(node.node_id);
   END IF;
   UPDATE incarnations SET heartbeat_count = heartbeat_count + 1, report = request->'report'
@@ -125,7 +125,7 @@ DECLARE
   node nodes;
   tape_ids int[];
 BEGIN
-  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   SELECT * INTO node FROM nodes WHERE node_id = (request->>'node_id')::int FOR UPDATE;
   IF node.is_alive AND (SELECT heartbeat_count FROM incarnations WHERE incarnation = node.incarnation)
                        = (request->>'heartbeat_count')::bigint THEN
@@ -149,5 +149,5 @@ DECLARE
 BEGIN
   UPDATE leader SET term = term + 1, incarnation = candidate WHERE term = observed_term;
   PERFORM FROM leader WHERE term = observed_term + 1 AND incarnation = candidate;
-  RETURN CASE WHEN FOUND THEN jsonb_build_object('term', observed_term + 1) ELSE fail_fenced('observed term') END;
+  RETURN CASE WHEN FOUND THEN jsonb_build_object('term', observed_term + 1) ELSE make_fenced_error('observed term') END;
 END $$;

@@ -38,13 +38,13 @@ DECLARE
   budget_bytes float8;
   file_ids bigint[];
 BEGIN
-  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   WITH RECURSIVE users (name) AS (
     SELECT min(user_name) FROM pin_waiters
     UNION ALL SELECT (SELECT min(user_name) FROM pin_waiters WHERE user_name > name) FROM users WHERE name IS NOT NULL)
   SELECT name, budget INTO owner, budget_bytes FROM (SELECT * FROM users WHERE name IS NOT NULL) named, get_pin_budget(name) budget
   WHERE budget > 0 ORDER BY random() LIMIT 1;
-  IF NOT FOUND THEN RETURN count_items(0); END IF;
+  IF NOT FOUND THEN RETURN make_item_count(0); END IF;
   file_ids := ARRAY(
     SELECT file_id FROM (SELECT file_id, sum(size) OVER (ORDER BY file_id) - size earlier_bytes FROM pin_waiters
                          WHERE user_name = owner ORDER BY file_id LIMIT (request->>'limit')::int) page
@@ -53,5 +53,5 @@ BEGIN
   DELETE FROM pin_waiters WHERE user_name = owner AND file_id = ANY (file_ids);
   PERFORM pin_within_budget(ARRAY(SELECT file_id FROM stage_files
                                   WHERE file_id = ANY (file_ids) AND user_name = owner AND state = 'submitted'), owner);
-  RETURN count_items(cardinality(file_ids));
+  RETURN make_item_count(cardinality(file_ids));
 END $$;

@@ -23,7 +23,7 @@ DECLARE
   blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
   max_file_count bigint := (SELECT small_request_file_count FROM scheduler_state WHERE id = ANY (expedited_tape_ids));
 BEGIN
-  IF id IS NULL THEN RETURN fail_fenced('mount'); END IF;
+  IF id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
   IF max_file_count IS NOT NULL THEN
     PERFORM FROM recall_jobs WHERE tape_id = id AND request_file_count <= max_file_count AND user_name <> ALL (blocked_users) LIMIT 1;
     IF NOT FOUND THEN max_file_count := NULL; END IF;
@@ -44,7 +44,7 @@ DECLARE
   segment segments;
   failure_count int;
 BEGIN
-  IF mount.mount_id IS NULL THEN RETURN fail_fenced('mount'); END IF;
+  IF mount.mount_id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
   SELECT * INTO file FROM files WHERE file_id = (request->>'file_id')::bigint FOR UPDATE;
   SELECT * INTO segment FROM segments
   WHERE file_id = file.file_id AND tape_id + 0 = mount.tape_id AND position + 0 = (request->>'position')::bigint;
@@ -75,12 +75,12 @@ DECLARE
   blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
   file_ids bigint[];
 BEGIN
-  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   file_ids := ARRAY(SELECT file_id FROM recall_jobs
                     WHERE user_name = ANY (blocked_users) AND shared_users IS NOT NULL AND NOT shared_users <@ blocked_users
                     LIMIT (request->>'limit')::int);
   PERFORM reconcile_files(file_ids);
-  RETURN count_items(cardinality(file_ids));
+  RETURN make_item_count(cardinality(file_ids));
 END $$;
 
 CREATE VIEW unloadable_tapes AS SELECT tape_id, failed_at_s FROM tapes WHERE failed_at_s IS NOT NULL AND failed_load_count >= 4;
@@ -97,7 +97,7 @@ END $$;
 CREATE FUNCTION fail_unloadable_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE file_ids bigint[];
 BEGIN
-  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   file_ids := lock_files(ARRAY(
     SELECT file_id FROM recall_jobs job
     WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM unloadable_tapes)) AND user_name <> '' AND has_no_loadable_copy(job)
@@ -105,5 +105,5 @@ BEGIN
   file_ids := ARRAY(SELECT file_id FROM recall_jobs job WHERE file_id = ANY (file_ids) AND has_no_loadable_copy(job));
   PERFORM fail_stage_files(file_ids, 'the recall failed and can be retried: no tape with a copy of the file could be loaded');
   PERFORM finish_pins(file_ids);
-  RETURN count_items(cardinality(file_ids));
+  RETURN make_item_count(cardinality(file_ids));
 END $$;

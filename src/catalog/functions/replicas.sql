@@ -15,7 +15,7 @@ DECLARE
   confirmed_ids bigint[] := select_ids(request, '$.confirmed_notice_ids[*]');
   deferred_ids bigint[] := select_ids(request, '$.deferred_notice_ids[*]');
 BEGIN
-  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   DELETE FROM replica_notices WHERE node_id = node AND notice_id = ANY (confirmed_ids);
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('notice_id', notice_id, 'replica_id', replica_id, 'file_id', file_id, 'state', state,
@@ -49,7 +49,7 @@ DECLARE
   node int := lock_incarnation(request);
   file_ids bigint[] := select_ids(request, '$.replicas[*].file_id');
 BEGIN
-  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   IF (request->'aborts_uploads')::boolean THEN
     PERFORM abort_uploads(file_ids);
     PERFORM adopt_last_replicas(node, file_ids, select_ids(request, '$.replicas[*].replica_id'));
@@ -74,7 +74,7 @@ DECLARE
   file_ids bigint[] := select_ids(request, '$.replicas[*].file_id');
   replica_ids bigint[] := select_ids(request, '$.replicas[*].replica_id');
 BEGIN
-  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM abort_uploads(file_ids);
   PERFORM lock_files(file_ids);
   DELETE FROM replicas WHERE file_id = ANY (file_ids) AND replica_id + 0 = ANY (replica_ids) AND node_id + 0 = node;
@@ -86,7 +86,7 @@ CREATE FUNCTION mark_node_ready(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS
 DECLARE node int;
 BEGIN
   UPDATE nodes SET is_ready = true WHERE incarnation = (request->>'incarnation')::bigint RETURNING node_id INTO node;
-  IF NOT FOUND THEN RETURN fail_fenced('incarnation'); END IF;
+  IF NOT FOUND THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM start_repair(node);
   RETURN '{}';
 END $$;
@@ -98,7 +98,7 @@ DECLARE
   node int := lock_incarnation(requests->0);  -- A batch comes from one process.
   result record;
 BEGIN
-  IF node IS NULL THEN RETURN array_fill(fail_fenced('incarnation'), ARRAY[jsonb_array_length(requests)]); END IF;
+  IF node IS NULL THEN RETURN array_fill(make_fenced_error('incarnation'), ARRAY[jsonb_array_length(requests)]); END IF;
   PERFORM lock_files(select_ids(requests, '$[*].file_id'));
   WITH offers AS (
     SELECT offer.*, path IS NOT NULL is_live,
@@ -118,7 +118,7 @@ BEGIN
   )
   SELECT array_agg(file_id) FILTER (WHERE is_valid AND is_live) live_ids,
          array_agg(file_id) FILTER (WHERE is_valid AND NOT is_live) deleted_ids,
-         array_agg(CASE WHEN is_valid THEN '{}' ELSE fail('digest_mismatch', format(
+         array_agg(CASE WHEN is_valid THEN '{}' ELSE make_error('digest_mismatch', format(
            'replica %s does not match the size and Adler-32 of file %s', replica_id, file_id)) END ORDER BY ordinality) responses
   INTO result FROM offers;
   IF result.deleted_ids IS NOT NULL THEN DELETE FROM recall_jobs WHERE file_id = ANY (result.deleted_ids); END IF;
@@ -133,7 +133,7 @@ DECLARE
   replica_ids bigint[] := select_ids(request, '$.replicas[*].replica_id');
   repack_ids bigint[];
 BEGIN
-  IF node IS NULL THEN RETURN fail_fenced('incarnation'); END IF;
+  IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM lock_files(file_ids);
   DELETE FROM replicas
   WHERE file_id = ANY (file_ids) AND node_id + 0 = node AND replica_id + 0 = ANY (replica_ids)

@@ -45,7 +45,7 @@ DECLARE
   tape_ids int[];
   live_node_ids int[] := ARRAY(SELECT node_id FROM nodes WHERE is_alive);
 BEGIN
-  IF NOT lock_term(request) THEN RETURN fail_fenced('term')::json; END IF;
+  IF NOT lock_term(request) THEN RETURN make_fenced_error('term')::json; END IF;
   SELECT * INTO state FROM scheduler_state FOR UPDATE;
   is_snapshot := state.tick = 0 OR state.tick <> (request->>'last_tick')::bigint;
   -- A failover can undo ticks. Reusing the number that the leader holds would turn a repeat of this call into a delta.
@@ -104,7 +104,7 @@ DECLARE
                              WHERE tape_id = id AND (SELECT count(*) FROM segments WHERE file_id = job.file_id) > 1
                              ORDER BY position LIMIT 2000);
 BEGIN
-  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   file_ids := ARRAY(SELECT file_id FROM files WHERE file_id = ANY (file_ids) FOR UPDATE SKIP LOCKED);
   PERFORM queue_recalls(ARRAY(SELECT file_id FROM recall_jobs WHERE file_id = ANY (file_ids) AND tape_id + 0 = id), true);
   RETURN '{}';
@@ -117,7 +117,7 @@ DECLARE
   expedited_ids int[] := select_ids(request, '$.expedited_tape_ids[*]');
   cost jsonb;
 BEGIN
-  IF NOT lock_term(request) THEN RETURN fail_fenced('term'); END IF;
+  IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   IF request->'blocked_users' <> 'null' THEN
     UPDATE scheduler_state SET blocked_users = to_text_array(request->'blocked_users');
   END IF;

@@ -14,8 +14,8 @@ DECLARE
   id uuid := get_request_id(request);
   owner text := (SELECT user_name FROM stage_requests WHERE request_id = id);
 BEGIN
-  RETURN CASE WHEN owner IS NULL THEN fail('not_found', format('stage request %s does not exist', request->>'request_id'))
-              WHEN request->>'user' NOT IN ('', owner) THEN fail('permission_denied', 'the stage request belongs to another user') END;
+  RETURN CASE WHEN owner IS NULL THEN make_error('not_found', format('stage request %s does not exist', request->>'request_id'))
+              WHEN request->>'user' NOT IN ('', owner) THEN make_error('permission_denied', 'the stage request belongs to another user') END;
 END $$;
 
 -- Precondition: the files are locked and have waiting requests of `owner`. Does what reconcile_files would, in one
@@ -119,7 +119,7 @@ CREATE FUNCTION cancel_stage_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql
 DECLARE
   id uuid := get_request_id(request);
   refusal jsonb := coalesce(check_stage_request(request), (
-    SELECT fail('invalid_argument', path || ' is not in the stage request') FROM jsonb_array_elements_text(request->'paths') listed (path)
+    SELECT make_error('invalid_argument', path || ' is not in the stage request') FROM jsonb_array_elements_text(request->'paths') listed (path)
     WHERE (SELECT true FROM stage_files WHERE request_id = id AND path_key = md5(listed.path)::uuid) IS NULL LIMIT 1));
 BEGIN
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
@@ -129,7 +129,7 @@ END $$;
 
 CREATE FUNCTION delete_stage_request(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN coalesce(check_stage_request(request), count_items(remove_stage_files(get_request_id(request), (request->>'limit')::int)));
+  RETURN coalesce(check_stage_request(request), make_item_count(remove_stage_files(get_request_id(request), (request->>'limit')::int)));
 END $$;
 
 -- Returns the number of files removed, and removes the request if that is under row_limit.
@@ -152,7 +152,7 @@ DECLARE
 BEGIN
   IF refusal IS NULL THEN
     PERFORM finish_stage_files(get_request_id(request), get_path_keys(request->'paths'));
-    RETURN count_items(0);
+    RETURN make_item_count(0);
   END IF;
   IF refusal->>'error_code' <> 'not_found' THEN RETURN refusal; END IF;
   file_ids := lock_files(resolve_paths(to_text_array(request->'paths')));
@@ -163,5 +163,5 @@ BEGIN
         AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested', 'repack_queued');
   GET DIAGNOSTICS eviction_count = ROW_COUNT;
   PERFORM finish_pins(file_ids);
-  RETURN count_items(eviction_count);
+  RETURN make_item_count(eviction_count);
 END $$;

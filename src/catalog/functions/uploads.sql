@@ -2,11 +2,11 @@
 
 -- Returns the reason why a new entry cannot take `path`, whose resolution is `target`, or null.
 CREATE FUNCTION check_destination(path text, target resolution, may_replace boolean) RETURNS jsonb LANGUAGE sql STABLE
-RETURN CASE WHEN target.is_below_file THEN fail('not_a_directory', 'a parent of ' || path || ' is a file')
+RETURN CASE WHEN target.is_below_file THEN make_error('not_a_directory', 'a parent of ' || path || ' is a file')
             WHEN target.entry_id IS NULL THEN NULL
-            WHEN NOT is_file_id(target.entry_id) THEN fail('is_a_directory', path || ' is a directory')
-            WHEN NOT may_replace THEN fail('already_exists', path || ' already exists')
-            WHEN target.is_protected THEN fail_protected(path) END;
+            WHEN NOT is_file_id(target.entry_id) THEN make_error('is_a_directory', path || ' is a directory')
+            WHEN NOT may_replace THEN make_error('already_exists', path || ' already exists')
+            WHEN target.is_protected THEN make_protected_error(path) END;
 
 -- Precondition: the namespace is locked. Gives `path` to the entry `id`, which has no name, and returns the refusal or
 -- {"has_replaced"}. A replaced name is updated in place, so that a concurrent delete of the path finds the new file.
@@ -45,7 +45,7 @@ DECLARE
   outcome jsonb := find_outcome(request, 'put ' || path);
 BEGIN
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
-  IF is_fenced THEN RETURN fail_fenced('incarnation'); END IF;
+  IF is_fenced THEN RETURN make_fenced_error('incarnation'); END IF;
   outcome := check_destination(path, resolve_path(path), (request->'may_replace')::boolean);
   RETURN CASE WHEN outcome IS NOT NULL THEN store_outcome(request, 'put ' || path, outcome) END;
 END $$;
@@ -87,7 +87,7 @@ BEGIN
     RETURN;
   END IF;
   IF coalesce((SELECT is_aborted FROM uploads WHERE file_id = id FOR UPDATE), size > 0) THEN
-    outcome := fail_fenced('upload');
+    outcome := make_fenced_error('upload');
     RETURN;
   END IF;
   target := resolve_path(path);
