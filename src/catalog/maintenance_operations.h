@@ -18,8 +18,7 @@ struct MaintenanceStep {
 // purge_deleted            drops the jobs, pins, replicas and segments of deleted files, and walks deleted directories
 // sweep_repairs            reconciles the files of a node that died or returned
 // sweep_repacks            turns the segments of a repacking tape, and damaged segments, into jobs; detaches lost ones
-//                          in a pool with no scratch tape
-// reclaim_tapes            makes unmounted tapes with no live segment scratch
+// reclaim_tapes            makes unmounted tapes with no live segment scratch; truncates lost ones to their prefix
 // expire_pins              drops pins whose lifetime has passed
 // grant_pins               completes the stage requests of files on disk that waited for pin budget
 // resume_deferred          queues deferred archive jobs again

@@ -25,7 +25,9 @@ struct TapeInfo {
   LibraryId library_id;
   PoolId pool_id;
   int64_t capacity_bytes = 0;
-  int64_t generation = 0;    // Grows when the tape is reclaimed.
+  int64_t generation = 0;  // Grows when the tape is reclaimed or truncated.
+  // The end of data after each truncation since the last reclaim, oldest first. A truncation keeps the label.
+  std::vector<int64_t> truncated_lengths;
   int64_t end_position = 0;  // The recorded end of data. Zero: this generation has no label yet.
   int64_t live_file_count = 0;
   int64_t live_bytes = 0;
@@ -41,9 +43,11 @@ struct TapeInfo {
   std::optional<double> retry_at_s;          // A mount failed; do not mount it before this time.
   DriveId failed_drive_id;                   // The drive of that mount.
   double verified_at_s = 0;                  // Or when it was labelled.
-  FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, end_position, live_file_count,
-             live_bytes, dead_bytes, detached_bytes, is_scratch, is_full, is_repacking, is_disabled, intact_length,
-             oldest_delete_at_s, tail_since_s, retry_at_s, failed_drive_id, verified_at_s)
+  FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths, end_position,
+             live_file_count, live_bytes, dead_bytes, detached_bytes, is_scratch, is_full, is_repacking, is_disabled,
+             intact_length, oldest_delete_at_s, tail_since_s, retry_at_s, failed_drive_id, verified_at_s)
+
+  int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };
 
 struct DriveRegistration {
@@ -226,8 +230,9 @@ struct ReportReadFailure {
   FTA_FIELDS(ReportReadFailure, mount_id, file_id, position, is_data_wrong, message)
 };
 
-// The cartridge is missing, has a wrong label (intact_length 0) or is shorter than its record (R8). The tape takes no
-// more writes, and its files are rewritten. Ignored unless `generation` is current.
+// The cartridge is missing, has a wrong label (intact_length 0) or is shorter than its record (R8). Its lost copies are
+// rewritten. It takes no more writes until it has been reclaimed, or truncated to its intact prefix. Ignored unless
+// `generation` is current.
 struct ReportTapeLoss {
   FTA_OPERATION(report_tape_loss, single, Empty)
   TapeId tape_id;

@@ -23,14 +23,15 @@ struct ReclaimTask {
 };
 
 bool needs_erase(const TapeState& tape) {
-  return tape.is_scratch ? tape.dead_bytes > 0 || tape.tail_since_s : tape.tail_since_s && !tape.is_repacking;
+  return tape.is_scratch ? tape.dead_bytes > 0 || tape.tail_since_s
+                         : tape.tail_since_s && !tape.is_repacking && !tape.intact_length;
 }
 
 bool needs_repack(const TapeState& tape) { return !tape.is_scratch && (tape.dead_bytes > 0 || tape.is_repacking); }
 
 bool needs_verify(const ClusterState& state, const TapeState& tape) {
   const double interval_s = state.settings.tape_verify_interval_s;
-  return interval_s > 0 && tape.live_file_count > 0 && !tape.is_repacking &&
+  return interval_s > 0 && tape.live_file_count > 0 && !tape.is_repacking && !tape.intact_length &&
          state.get_age_s(tape.verified_at_s) >= interval_s;
 }
 
@@ -272,6 +273,7 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
   for (const auto& [pool_id, pool] : state.pools) {
     const PoolSpace& space = starter.get_space(pool_id);
     if (is_low_on_scratch(space)) plan.lifetime_s = min_lifetime_s;
+    if (space.detached_bytes > 0) plan.max_priority = std::max(plan.max_priority, kShortagePriority);
     if (space.free_bytes < space.reserved_bytes) plan.overcommitted_pool_ids.insert(pool_id);
     if (!is_exhausted(space)) continue;
     plan.exhausted_pool_ids.insert(pool_id);

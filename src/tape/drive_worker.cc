@@ -34,7 +34,7 @@ Status admit_tape(Mount& mount, bool will_write) {
       FTA_TRY(check_tape(mount.drive, mount.context.config.cluster_id, mount.mounted, will_write));
   if (finding.kind == Kind::catalog_conflict) mount.context.membership.halt_cluster(finding.detail);
   if (finding.kind == Kind::consistent) {
-    const CartridgeMemory memory{mount.get_label(), tape.end_position};
+    const CartridgeMemory memory = mount.make_memory(tape.end_position);
     return mount.drive.get_device().read_memory() == memory ? Status{} : mount.drive.get_device().write_memory(memory);
   }
   const bool is_reported = tape.intact_length && *tape.intact_length <= finding.intact_length;

@@ -62,9 +62,7 @@ Result<TapeFinding> inspect_cartridge(node::NodeContext& context, const LibraryC
   const auto find_conflict = [&](const TapeInfo& record) {
     return memory ? find_catalog_conflict(*memory, context.config.cluster_id, record) : std::nullopt;
   };
-  // A mount writes the memory before it writes the tape, so a memory of an older generation means an old disk.
-  const bool is_old_generation = memory && memory->label.generation < tape.generation && tape.end_position > 0;
-  const bool is_lost = size < tape.end_position || is_old_generation;
+  const bool is_lost = size < tape.end_position || has_missed_writes(memory, tape);
   if (!is_lost && !find_conflict(tape)) return TapeFinding{};
 
   const TapeInfo current = FTA_TRY(refresh_tape(context.get_catalog(), tape));
@@ -97,7 +95,8 @@ class LibraryAudit {
  private:
   Status audit_content(const TapeInfo& tape) {
     const Result<CartridgeReader> reader = CartridgeReader::open(get_tape_path(library_.directory, tape.name));
-    if (!reader || reader->get_label() != Label{context_.config.cluster_id, tape.tape_id, tape.generation}) {
+    if (!reader ||
+        reader->get_label() != Label{context_.config.cluster_id, tape.tape_id, tape.get_label_generation()}) {
       const TapeInfo current = FTA_TRY(refresh_tape(context_.get_catalog(), tape));
       if (current.generation == tape.generation && current.intact_length != 0) {
         add_violation("wrong_label", tape, reader ? "the label differs from the catalog" : reader.error().message);

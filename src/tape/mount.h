@@ -24,7 +24,11 @@ struct Mount {
   catalog::EndMount outcome;
   mutable ChunkPool chunks{limits.command_bytes};
 
-  Label get_label() const { return {context.config.cluster_id, order.tape_id, mounted.tape.generation}; }
+  Label get_label() const { return {context.config.cluster_id, order.tape_id, mounted.tape.get_label_generation()}; }
+
+  CartridgeMemory make_memory(int64_t end_position) const {
+    return {{context.config.cluster_id, order.tape_id, mounted.tape.generation}, end_position};
+  }
 
   Status check_not_revoked() const {
     if (revocation.stop_requested()) return make_error(ErrorCode::fenced, "mount {} was revoked", order.mount_id);

@@ -1,5 +1,7 @@
 #include "tape/tape_check.h"
 
+#include <algorithm>
+
 namespace fta::tape {
 namespace {
 
@@ -24,9 +26,9 @@ Result<TapeFinding> check_label(Drive& drive, const Label& expected, const catal
   if (label->tape_id != tape.tape_id) {
     return TapeFinding{Kind::other_tape, fmt::format("the label has tape id {}", label->tape_id)};
   }
-  if (is_label_recorded && label->generation != tape.generation) {
+  if (is_label_recorded && label->generation != expected.generation) {
     return TapeFinding{Kind::loss,
-                       fmt::format("the label has generation {}, expected {}", label->generation, tape.generation)};
+                       fmt::format("the label has generation {}, expected {}", label->generation, expected.generation)};
   }
   drive.get_checked_state() = {*label, kLabelBytes};
   return TapeFinding{};
@@ -47,7 +49,19 @@ Result<TapeFinding> check_last_trailer(Drive& drive, const catalog::MountedTape&
   return TapeFinding{};
 }
 
+// The prefix that no relabel or truncation has discarded since `generation`.
+int64_t get_retained_length(int64_t generation, const catalog::TapeInfo& tape) {
+  if (generation == tape.generation) return INT64_MAX;
+  if (generation > tape.generation || generation < tape.get_label_generation()) return 0;
+  return *std::min_element(tape.truncated_lengths.end() - (tape.generation - generation), tape.truncated_lengths.end());
+}
+
 }  // namespace
+
+bool has_missed_writes(const std::optional<CartridgeMemory>& memory, const catalog::TapeInfo& tape) {
+  return memory && memory->label.generation < tape.generation &&
+         get_retained_length(memory->label.generation, tape) < tape.end_position;
+}
 
 std::optional<std::string> find_catalog_conflict(const CartridgeMemory& seen, const std::string& cluster_id,
                                                  const catalog::TapeInfo& tape) {
@@ -64,7 +78,7 @@ std::optional<std::string> find_catalog_conflict(const CartridgeMemory& seen, co
 
 int64_t get_intact_length(int64_t limit, const std::optional<CartridgeMemory>& memory, const catalog::TapeInfo& tape) {
   if (!memory) return limit;
-  return memory->label.generation == tape.generation ? std::min(limit, memory->end_position) : 0;
+  return std::min({limit, memory->end_position, get_retained_length(memory->label.generation, tape)});
 }
 
 Result<TapeFinding> check_tape(Drive& drive, const std::string& cluster_id, const catalog::MountedTape& mounted,
@@ -74,11 +88,17 @@ Result<TapeFinding> check_tape(Drive& drive, const std::string& cluster_id, cons
   if (auto conflict = memory ? find_catalog_conflict(*memory, cluster_id, tape) : std::nullopt) {
     return TapeFinding{Kind::catalog_conflict, *conflict};
   }
-  TapeFinding finding = FTA_TRY(check_label(drive, {cluster_id, tape.tape_id, tape.generation}, tape));
+  TapeFinding finding = FTA_TRY(check_label(drive, {cluster_id, tape.tape_id, tape.get_label_generation()}, tape));
   if (finding.kind != Kind::consistent) return finding;
   if (const int64_t end_of_data = FTA_TRY(drive.get_device().get_end_of_data()); end_of_data < tape.end_position) {
     return TapeFinding{Kind::loss, fmt::format("the tape has {} of {} bytes", end_of_data, tape.end_position),
                        get_intact_length(end_of_data, memory, tape)};
+  }
+  if (has_missed_writes(memory, tape)) {
+    return TapeFinding{
+        Kind::loss,
+        fmt::format("the cartridge memory has generation {}, expected {}", memory->label.generation, tape.generation),
+        get_intact_length(tape.end_position, memory, tape)};
   }
   // A memory that lags the catalog can be an old disk's, on which only the trailer shows whether the data is current.
   const bool is_memory_behind = memory && std::pair(memory->label.generation, memory->end_position) !=

@@ -9,6 +9,10 @@ namespace fta::tape {
 std::optional<std::string> find_catalog_conflict(const CartridgeMemory& seen, const std::string& cluster_id,
                                                  const catalog::TapeInfo& tape);
 
+// True if the catalog records data of a later generation than the memory's. A mount writes the memory before it writes
+// the tape, so the cartridge is then an old disk's, even if its length and its last trailer match.
+bool has_missed_writes(const std::optional<CartridgeMemory>& memory, const catalog::TapeInfo& tape);
+
 // For a tape that cannot be right from `limit` on: the length of the prefix that still holds what was recorded. On an
 // old disk, what follows the remembered end of data has since been overwritten.
 int64_t get_intact_length(int64_t limit, const std::optional<CartridgeMemory>& memory, const catalog::TapeInfo& tape);

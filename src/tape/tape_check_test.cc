@@ -47,7 +47,7 @@ TEST_F(TapeCheckTest, ReadNeedsOnlyTheLabel) {
   EXPECT_EQ(drive.get_status().head_position, kLabelBytes);
 }
 
-TEST_F(TapeCheckTest, UnrecordedTailAndReclaimedTapeAreSound) {
+TEST_F(TapeCheckTest, UnrecordedTailAndReclaimedTapeAreConsistent) {
   tape.end_position = first_end_position;
   mounted.last_file_id = FileId{1};
   EXPECT_EQ(find_problem().kind, Kind::consistent);
@@ -62,7 +62,7 @@ TEST_F(TapeCheckTest, CatalogBehindTheMemoryIsAConflict) {
   EXPECT_EQ(find_problem().kind, Kind::catalog_conflict);
 }
 
-TEST_F(TapeCheckTest, ForeignLabelsAreNeverSound) {
+TEST_F(TapeCheckTest, ForeignLabelsAreNeverConsistent) {
   tape.end_position = 0;
   EXPECT_EQ(check_tape(drive, std::string(32, 'b'), mounted, true).value().kind, Kind::catalog_conflict);
   tape.generation = 1;
@@ -91,6 +91,26 @@ TEST_F(TapeCheckTest, OldDiskWithAnotherTailIsALossEvenForARead) {
   const TapeFinding finding = find_problem(false);
   EXPECT_EQ(finding.kind, Kind::loss);
   EXPECT_EQ(finding.intact_length, first_end_position);
+}
+
+TEST_F(TapeCheckTest, TruncationKeepsTheLabelAndLeavesATail) {
+  ASSERT_TRUE(drive.get_device().write_memory({label, tape.end_position}));
+  tape.generation = 3;
+  tape.truncated_lengths = {first_end_position};
+  tape.end_position = first_end_position;
+  mounted.last_file_id = FileId{1};
+  EXPECT_EQ(find_problem().kind, Kind::consistent);
+}
+
+TEST_F(TapeCheckTest, OldDiskFromBeforeATruncationIsALossEvenIfItsEndMatches) {
+  ASSERT_TRUE(drive.get_device().write_memory({label, tape.end_position}));
+  tape.generation = 4;
+  tape.truncated_lengths = {first_end_position, tape.end_position};
+  const TapeFinding finding = find_problem();
+  EXPECT_EQ(finding.kind, Kind::loss);
+  EXPECT_EQ(finding.intact_length, first_end_position);
+  ASSERT_TRUE(drive.get_device().write_memory({{cluster_id, tape.tape_id, 3}, tape.end_position}));
+  EXPECT_EQ(find_problem().kind, Kind::consistent);
 }
 
 TEST_F(TapeCheckTest, FlippedBitsAreUnreadable) {

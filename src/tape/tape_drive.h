@@ -14,7 +14,7 @@ namespace fta::tape {
 
 // What the catalog had recorded on a cartridge when a drive last used it. Never ahead of a current catalog (R7).
 struct CartridgeMemory {
-  Label label;
+  Label label;  // With the catalog's generation, which a truncation raises above that on the tape.
   int64_t end_position = 0;
   friend bool operator==(const CartridgeMemory&, const CartridgeMemory&) = default;
 };

@@ -19,7 +19,7 @@ Status record_batch(const Mount& mount, const catalog::RecordSegments& batch) {
   FTA_TRY(mount.call(batch));
   if (is_relabel) FTA_FAULT_POINT("relabel.after_record");
   if (!batch.segments.empty()) FTA_FAULT_POINT("archive.after_record");
-  return mount.drive.get_device().write_memory({mount.get_label(), batch.end_position});
+  return mount.drive.get_device().write_memory(mount.make_memory(batch.end_position));
 }
 
 class WriteSession {

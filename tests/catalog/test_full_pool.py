@@ -117,6 +117,47 @@ def test_last_salvageable_copy_stays_until_its_file_has_two_replicas(catalog):
     assert get_tape(catalog, 1)["is_scratch"] and get_tape(catalog, 4)["is_scratch"]
 
 
+@pytest.mark.parametrize("deleted_paths, dead_bytes", [([], 0), (["/0"], 100)])
+def test_short_tape_keeps_its_intact_prefix_and_takes_its_own_lost_copies(catalog, deleted_paths, dead_bytes):
+    file_ids = [catalog.put(f"/{index}") for index in range(4)]
+    catalog.archive()
+    catalog.evict_all()
+    for path in deleted_paths:
+        catalog.delete(path)
+    catalog.require("report_tape_loss", tape_id=1, generation=1, intact_length=500)
+    catalog.maintain()
+    tape = get_tape(catalog, 1)
+    assert (tape["generation"], tape["truncated_lengths"], tape["end_position"]) == (2, [410], 410)
+    assert (tape["intact_length"], tape["is_full"], tape["is_repacking"]) == (None, False, False)
+    assert (tape["last_file_id"], tape["detached_bytes"]) == (file_ids[1], 200)
+    assert dead_bytes <= tape["dead_bytes"] <= 2 * dead_bytes and tape["tail_since_s"] and tape["oldest_delete_at_s"]
+    assert catalog.query("SELECT file_id FROM recall_jobs ORDER BY 1") == [(file_id,) for file_id in file_ids[2:]]
+
+    catalog.require("report_tape_loss", tape_id=1, generation=1, intact_length=0)
+    for file_id in file_ids[2:]:
+        catalog.publish(file_id)
+    catalog.archive([1], is_repack=True)
+    assert list_copy_tapes(catalog, "/3") == ["L0-000001", "L1-000001"]
+    tape = get_tape(catalog, 1)
+    assert (tape["intact_length"], tape["detached_bytes"]) == (None, 0)
+    assert bool(tape["oldest_delete_at_s"]) == bool(deleted_paths)
+
+
+def test_short_tape_is_not_truncated_while_it_is_mounted_or_has_a_file_with_no_other_source(catalog):
+    for path in ("/0", "/1"):
+        catalog.put(path)
+    catalog.archive()
+    catalog.evict_all()
+    for tape_id in (1, 4):
+        catalog.require("report_tape_loss", tape_id=tape_id, generation=1, intact_length=300)
+    catalog.maintain()
+    assert [get_tape(catalog, tape_id)["generation"] for tape_id in (1, 4)] == [1, 1]
+    catalog.mount(1, "read")
+    catalog.delete("/1")
+    catalog.maintain()
+    assert [get_tape(catalog, tape_id)["generation"] for tape_id in (1, 4)] == [1, 2]
+
+
 @pytest.mark.parametrize("capacity_bytes, expected_paths", [(313, ["/0"]), (314, ["/0", "/1"])])
 def test_rewrite_of_a_damaged_copy_leaves_the_space_of_a_running_repack(catalog, capacity_bytes, expected_paths):
     file_ids = archive_files(catalog, [(1, 4), (2, 5)])

@@ -55,10 +55,10 @@ BEGIN
   END IF;
 END $$;
 
--- True if the job replaces a damaged copy on a tape that stays in use, and so frees no tape.
+-- True if the job replaces a damaged or lost copy on a tape that stays in use, and so frees no tape.
 CREATE FUNCTION is_repair_job(id bigint, copy smallint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM tape_copies WHERE file_id = id AND copy_number = copy AND is_damaged AND NOT is_repacking);
+  RETURN EXISTS (SELECT FROM tape_copies WHERE file_id = id AND copy_number = copy AND NOT is_healthy AND NOT is_repacking);
 END $$;
 
 -- The bytes that further repair jobs can take and leave the pool's running repacks their space, without which they would

@@ -52,7 +52,7 @@ BEGIN
     SELECT (SELECT jsonb_build_object(
               'mount_id', mount_id, 'drive_id', drive_id, 'kind', kind, 'tape_id', tape_id, 'tape_name', name,
               'capacity_bytes', capacity_bytes,
-              'should_stop', should_stop OR is_disabled OR (kind = 'write' AND is_repacking)
+              'should_stop', should_stop OR is_disabled OR (kind = 'write' AND (is_repacking OR intact_length IS NOT NULL))
                              OR NOT (SELECT is_up FROM drives WHERE drive_id = mounts.drive_id))
             FROM tapes WHERE tape_id = mounts.tape_id)
     FROM mounts WHERE node_id = node));
@@ -105,6 +105,7 @@ BEGIN
   PERFORM remove_mounts(ARRAY[mount.mount_id]);
   UPDATE tapes SET is_full = is_full OR ((request->'is_tape_full')::boolean AND NOT is_scratch),
                    tail_since_s = CASE WHEN NOT (request->'is_tail_erased')::boolean THEN tail_since_s END,
+                   oldest_delete_at_s = CASE WHEN NOT (request->'is_tail_erased')::boolean OR dead_bytes > 0 THEN oldest_delete_at_s END,
                    verified_at_s = CASE WHEN (request->'is_verified')::boolean THEN get_time() ELSE verified_at_s END,
                    retry_at_s = CASE WHEN has_failed THEN get_time() + (request->'retry_delay_s')::float8 END,
                    failed_at_s = CASE WHEN has_failed THEN get_time() END,
@@ -131,8 +132,10 @@ END $$;
 CREATE FUNCTION report_tape_loss(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE new_length bigint := request->>'intact_length';
 BEGIN
-  -- An old disk can hold deleted files that no total counts, so the tape is due for a relabel even if it is scratch.
-  UPDATE tapes SET intact_length = new_length, is_repacking = true, tail_since_s = coalesce(tail_since_s, get_time()),
+  -- An old disk can hold deleted files that no total counts, so the tape is due for an erase even if it is scratch.
+  -- An intact prefix stays where it is, because its pool may have no other space for it.
+  UPDATE tapes SET intact_length = new_length, is_repacking = is_repacking OR is_scratch OR new_length = 0, is_full = true,
+                   tail_since_s = coalesce(tail_since_s, get_time()),
                    oldest_delete_at_s = coalesce(oldest_delete_at_s, get_time()),
                    has_salvageable_data = has_salvageable_data OR request @> '{"has_salvageable_data": true}'
   WHERE tape_id = (request->>'tape_id')::int AND generation = (request->>'generation')::bigint

@@ -1,14 +1,16 @@
--- Empties tapes, and makes them scratch. See maintenance_operations.h.
+-- Empties tapes and makes them scratch, and returns lost ones to use. See maintenance_operations.h.
 
--- Precondition: the files are locked. A lost segment normally stays on its tape until it is replaced, as a last resort
--- for reads. A pool with no scratch tape may have no space for the replacement, so there it is detached to free the
--- tape. If the segment's bytes are absent, its file must be on disk or have a healthy copy that can be read now.
--- Otherwise the file must be on disk, and survive the loss of one node without the segment.
+-- Precondition: the files are locked. Takes lost segments off their tape, so that their space can take their rewrites.
+-- If a segment's bytes are absent, its file must be on disk or have a healthy copy that can be read now. Otherwise the
+-- file must be on disk, and survive the loss of one node without the segment. While the pool has a scratch tape, those
+-- of a tape that is being emptied stay until they are replaced, as a last resort for reads.
 CREATE FUNCTION detach_lost_segments(tape tapes, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE detached record;
 BEGIN
   IF tape.intact_length IS NULL OR tape.is_disabled THEN RETURN; END IF;
-  IF EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND is_scratch AND NOT is_disabled) THEN RETURN; END IF;
+  IF tape.is_repacking AND EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND is_scratch AND NOT is_disabled) THEN
+    RETURN;
+  END IF;
   WITH updated AS (
     UPDATE segments SET tape_id = NULL, detached_tape_id = tape_id, is_damaged = true
     WHERE file_id = ANY (file_ids) AND tape_id + 0 = tape.tape_id AND position + length > tape.intact_length
@@ -29,15 +31,16 @@ DECLARE
   row_limit int := request->>'limit';
   uptime_s float8 := get_uptime();
   sweep repack_cursors;
-  is_repacking boolean;
+  tape tapes;
   page record;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   SELECT * INTO sweep FROM repack_cursors WHERE resume_at_uptime_s <= uptime_s ORDER BY sweep_count, start_position LIMIT 1;
   IF NOT FOUND THEN RETURN make_item_count(0); END IF;
-  is_repacking := (SELECT tapes.is_repacking FROM tapes WHERE tape_id = sweep.tape_id);
+  SELECT * INTO tape FROM tapes WHERE tape_id = sweep.tape_id;
   SELECT count(*) row_count, array_agg(file_id) file_ids, max(position) last_position INTO page
-  FROM (SELECT * FROM segments WHERE tape_id = sweep.tape_id AND position >= sweep.start_position AND (is_repacking OR is_damaged)
+  FROM (SELECT * FROM segments WHERE tape_id = sweep.tape_id AND position >= sweep.start_position
+                                     AND (tape.is_repacking OR is_damaged OR position + length > tape.intact_length)
         ORDER BY position LIMIT row_limit) listed;
   PERFORM reconcile_files(page.file_ids);
   PERFORM detach_lost_segments((SELECT tapes FROM tapes WHERE tape_id = sweep.tape_id), page.file_ids);
@@ -47,7 +50,7 @@ BEGIN
     RETURN make_item_count(1);
   ELSIF page.row_count = row_limit THEN
     UPDATE repack_cursors SET start_position = page.last_position + 1 WHERE tape_id = sweep.tape_id;
-  ELSIF (SELECT tapes.is_repacking FROM tapes WHERE tape_id = sweep.tape_id)
+  ELSIF (SELECT is_repacking OR intact_length IS NOT NULL FROM tapes WHERE tape_id = sweep.tape_id)
         OR EXISTS (SELECT FROM segments WHERE tape_id = sweep.tape_id AND is_damaged) THEN
     UPDATE repack_cursors SET start_position = 0, sweep_count = sweep_count + 1,
                               resume_at_uptime_s = uptime_s + 10 * 2 ^ least(sweep_count, 8)
@@ -58,18 +61,39 @@ BEGIN
   RETURN make_item_count(1 + page.row_count);
 END $$;
 
+-- Precondition: the lost tape is locked and has no mount. If no lost segment remains on it, moves its end of data back to
+-- its last live segment, and lets it take writes again. The new generation fences reports and old disks of the longer tape.
+CREATE FUNCTION truncate_tape(tape tapes) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  last_segment segments := (SELECT segments FROM segments WHERE tape_id = tape.tape_id ORDER BY position DESC LIMIT 1);
+  new_end_position bigint := last_segment.position + last_segment.length;
+BEGIN
+  IF new_end_position <= tape.intact_length IS NOT TRUE THEN RETURN false; END IF;
+  -- The gaps between the live segments, less the label, bound the dead bytes that remain. The rest is now a tail.
+  UPDATE tapes SET generation = generation + 1, truncated_lengths = truncated_lengths || new_end_position,
+                   end_position = new_end_position, last_file_id = last_segment.file_id, intact_length = NULL,
+                   has_salvageable_data = false, is_full = false, verified_at_s = 0, tail_since_s = coalesce(tail_since_s, get_time()),
+                   dead_bytes = least(dead_bytes, greatest(0, new_end_position - 100
+                                                              - (SELECT sum(length) FROM segments WHERE tape_id = tape.tape_id)))
+  WHERE tape_id = tape.tape_id;
+  RETURN true;
+END $$;
+
 CREATE FUNCTION reclaim_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   tape_ids int[];
   reclaimed_count int;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
-  tape_ids := ARRAY(SELECT tape_id FROM tapes WHERE live_file_count = 0 AND (is_repacking OR NOT is_scratch) FOR UPDATE SKIP LOCKED);
+  tape_ids := ARRAY(SELECT tape_id FROM tapes
+                    WHERE CASE WHEN live_file_count = 0 THEN is_repacking OR NOT is_scratch
+                               ELSE intact_length IS NOT NULL AND NOT is_repacking AND NOT is_disabled END
+                    FOR UPDATE SKIP LOCKED);
+  tape_ids := ARRAY(SELECT id FROM unnest(tape_ids) id WHERE (SELECT true FROM mounts WHERE tape_id = id) IS NULL);
   -- The dead bytes and their age stay until the relabel is recorded.
-  UPDATE tapes SET generation = generation + 1, end_position = 0, last_file_id = NULL, is_scratch = true, is_full = false,
-                   is_repacking = false, intact_length = NULL, has_salvageable_data = false
-  WHERE tape_id = ANY (tape_ids) AND (SELECT true FROM mounts WHERE tape_id = tapes.tape_id) IS NULL
-        AND (SELECT true FROM segments WHERE tape_id = tapes.tape_id LIMIT 1) IS NULL;
+  UPDATE tapes SET generation = generation + 1, truncated_lengths = '{}', end_position = 0, last_file_id = NULL, is_scratch = true,
+                   is_full = false, is_repacking = false, intact_length = NULL, has_salvageable_data = false
+  WHERE tape_id = ANY (tape_ids) AND (SELECT true FROM segments WHERE tape_id = tapes.tape_id LIMIT 1) IS NULL;
   GET DIAGNOSTICS reclaimed_count = ROW_COUNT;
-  RETURN make_item_count(reclaimed_count);
+  RETURN make_item_count(reclaimed_count + (SELECT count(*) FILTER (WHERE truncate_tape(tapes)) FROM tapes WHERE tape_id = ANY (tape_ids)));
 END $$;

@@ -164,6 +164,7 @@ CREATE TABLE tapes (
   pool_id int NOT NULL,
   capacity_bytes bigint NOT NULL,
   generation bigint NOT NULL DEFAULT 1,
+  truncated_lengths bigint[] NOT NULL DEFAULT '{}',
   end_position bigint NOT NULL DEFAULT 0,
   last_file_id bigint,
   live_file_count bigint NOT NULL DEFAULT 0 CHECK (live_file_count >= 0),
@@ -186,8 +187,8 @@ CREATE TABLE tapes (
 ) WITH (fillfactor = 50);
 CREATE INDEX ON tapes (failed_at_s) WHERE failed_at_s IS NOT NULL;
 
--- The sweep that turns a repacking tape's segments, or any tape's damaged ones, into jobs. It restarts, ever more
--- slowly, while any remain.
+-- The sweep that turns a repacking tape's segments, or any tape's damaged and lost ones, into jobs. It restarts,
+-- ever more slowly, while any remain.
 CREATE TABLE repack_cursors (
   tape_id int PRIMARY KEY,
   start_position bigint NOT NULL DEFAULT 0,
