@@ -3,10 +3,9 @@
 
 Fills the tapes of a new cluster, then replaces and recalls random files. Each metric's peak in the last quarter of the
 run may exceed its peak in the third quarter only by GROWTH_LIMITS; linear growth from zero exceeds it by 33%. Memory
-and descriptors have bursts of milliseconds, so they are read READING_COUNT times a sample. Their peak is the mean of
-that many highest readings, and their median has the same limit. The record lifetimes are shortened to a minute, but the
-catalog keeps the outcomes of its own retries for 600 s, so a run needs at least 1200 s. Ends with a deep audit. Needs
-5 GB of free disk space.
+and descriptors are read READING_COUNT times a sample, and each of PROCESS_STATISTICS has that limit. The record
+lifetimes are shortened to a minute, but the catalog keeps the outcomes of its own retries for 600 s, so a run needs at
+least 1200 s. Ends with a deep audit. Needs 5 GB of free disk space.
 """
 
 import argparse
@@ -25,7 +24,7 @@ import threading
 import time
 import uuid
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
 import psutil
 import psycopg2
@@ -52,6 +51,13 @@ READING_COUNT = 20
 # (factor, addend) by the prefix of a metric's name. Sizes in the catalog have little noise, so their limit is tighter.
 GROWTH_LIMITS = {"memory_bytes": (1.1, 2 << 20), "descriptors": (1.1, 16), "dead_bytes": (1.1, 25e6),
                  "unarchived_bytes": (1.1, 25e6), "table_bytes": (1.03, 64 << 10), "index_bytes": (1.03, 64 << 10)}
+# One reading can meet a burst of milliseconds by chance, so each of these depends on several.
+PROCESS_STATISTICS: dict[str, Callable[[list[float]], float]] = {
+    "median": statistics.median,
+    "peak": lambda values: statistics.fmean(heapq.nlargest(READING_COUNT, values)),
+    "burst": lambda values: statistics.fmean(heapq.nlargest(5, values)),
+    "sustained": lambda values: max(map(min, itertools.pairwise(values))),
+}
 
 Reading = dict[str, float]
 Sample = list[Reading]  # Every reading has the process metrics. The first also has all others.
@@ -187,7 +193,7 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> list[Sample]:
 
 def check_growth(name: str, statistic: str, values: list[float]) -> list[str]:
     """Prints a statistic's value in each quarter of the run, and returns the failure, if any."""
-    print(f"{name:42} {statistic:6}", *(f"{value:14,.2f}" for value in values))
+    print(f"{name:42} {statistic:9}", *(f"{value:14,.2f}" for value in values))
     limit = GROWTH_LIMITS.get(name.split(":")[0])
     if limit and values[3] > limit[0] * values[2] + limit[1]:
         return [f"the {statistic} of {name} grew from {values[2]:,.0f} to {values[3]:,.0f}"]
@@ -200,11 +206,9 @@ def check_samples(samples: list[Sample]) -> list[str]:
     for name in sorted(samples[-1][0]):
         series = [[reading.get(name, 0) for sample in quarter for reading in sample] for quarter in quarters]
         is_process_metric = name.startswith(("memory_bytes:", "descriptors:"))
-        peaks = [statistics.fmean(heapq.nlargest(READING_COUNT if is_process_metric else 1, values))
-                 for values in series]
-        failures += check_growth(name, "peak", peaks)
-        if is_process_metric:
-            failures += check_growth(name, "median", [statistics.median(values) for values in series])
+        for statistic, compute in (PROCESS_STATISTICS if is_process_metric else {"peak": max}).items():
+            failures += check_growth(name, statistic, [compute(values) for values in series])
+        peaks = [max(values) for values in series]
         if name == "oldest_delete_age_s" and max(peaks) > RECLAIM_DEADLINE_S:
             failures.append(f"a delete was unreclaimed after {max(peaks):.0f} s")
         if name == "recalled" and peaks[3] - peaks[2] < (peaks[1] - peaks[0]) / 2:

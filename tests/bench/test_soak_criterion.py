@@ -10,7 +10,6 @@ QUARTER_S = DURATION_S // 4
 MEMORY = "memory_bytes:tape-0.ftad"
 BASE_BYTES = 25e6  # GROWTH_LIMITS allows 4.6 MB more.
 BURST_BYTES = 10e6
-NEEDS_FIX = pytest.mark.xfail(strict=True, reason="the mean of READING_COUNT readings dilutes a short peak")
 
 
 @pytest.fixture
@@ -49,10 +48,9 @@ def test_level_memory_is_accepted(list_failures, get_bytes):
     pytest.param(lambda time_s: 15e6 * (1505 <= time_s < 1520), id="peak_of_15_s"),
     pytest.param(lambda time_s: 15e6 * time_s / QUARTER_S * (time_s % 30 == 1), id="growing_bursts"),
     pytest.param(lambda time_s: 8e6 * time_s / QUARTER_S + 40e6 * (1000 <= time_s < 1010), id="leak_after_a_peak"),
-    pytest.param(lambda time_s: 8e6 * (time_s >= 1780), id="late_step_below_the_bursts", marks=NEEDS_FIX),
-    pytest.param(lambda time_s: 8e6 * (1505 <= time_s < 1507), id="peak_of_2_s", marks=NEEDS_FIX),
-    pytest.param(lambda time_s: 15e6 * time_s / QUARTER_S * (time_s % 150 == 1), id="rare_growing_bursts",
-                 marks=NEEDS_FIX)])
+    pytest.param(lambda time_s: 8e6 * (time_s >= 1780), id="late_step_below_the_bursts"),
+    pytest.param(lambda time_s: 8e6 * (1505 <= time_s < 1507), id="peak_of_2_s"),
+    pytest.param(lambda time_s: 15e6 * time_s / QUARTER_S * (time_s % 150 == 1), id="rare_growing_bursts")])
 def test_memory_growth_is_rejected(list_failures, get_added_bytes):
     failures = list_failures(MEMORY, lambda time_s: get_level_bytes(time_s) + get_added_bytes(time_s))
     assert failures and all(MEMORY in failure for failure in failures)
