@@ -56,7 +56,7 @@ PROCESS_STATISTICS: dict[str, Callable[[list[float]], float]] = {
     "median": statistics.median,
     "peak": lambda values: statistics.fmean(heapq.nlargest(READING_COUNT, values)),
     "burst": lambda values: statistics.fmean(heapq.nlargest(5, values)),
-    "sustained": lambda values: max(map(min, itertools.pairwise(values))),
+    "sustained": lambda values: max(min(pair) for pair in itertools.pairwise(values)),
 }
 
 Reading = dict[str, float]

@@ -88,7 +88,7 @@ def check_recall_from_first_library(cluster, contents):
 
 
 def check_repair(cluster, contents):
-    """Waits until the tapes hold two sound copies of every file again."""
+    """Waits until the tapes hold two healthy copies of every file again."""
     def is_repaired():
         return (not cluster.run_fta_json("audit", "--deep", check=False)["violations"]
                 and all([copy.is_healthy for copy in get_copies(cluster, path)] == [True, True] for path in contents))
@@ -140,6 +140,25 @@ def test_library_catches_up_after_losing_its_disk(cluster, tmp_path, disk):
 
     replace_first_library(cluster, tmp_path / disk)
     check_repair(cluster, contents)
+
+
+@pytest.mark.settings(tapes=2, library_scan_interval_s=1)
+def test_only_tape_of_a_pool_is_repaired_in_place_and_again_after_an_old_disk(cluster, tmp_path):
+    contents = write_evicted_files(cluster)
+    shutil.copytree(cluster.library_directories[0], tmp_path / "old")
+    first_copy, second_copy, _ = sorted(get_copies(cluster, path)[0] for path in contents)
+    with get_tape_path(cluster, first_copy.tape).open("r+b") as tape_file:
+        tape_file.truncate(second_copy.position + 1000)
+    wait_until(lambda: get_tape_column(cluster, first_copy.tape, "generation") == 2, description="the truncation")
+    check_repair(cluster, contents)
+
+    # The old tape has the recorded length, and can have the same last trailer.
+    wait_until_no_mount(cluster)
+    replace_first_library(cluster, tmp_path / "old")
+    wait_until(lambda: get_tape_column(cluster, first_copy.tape, "generation") == 3, description="the next truncation")
+    check_repair(cluster, contents)
+    assert get_tape_column(cluster, first_copy.tape, "truncated_lengths") == [second_copy.position] * 2
+    assert first_copy in [get_copies(cluster, path)[0] for path in contents]
 
 
 @pytest.mark.settings(reclaim_deadline_s=10)
