@@ -121,6 +121,13 @@ room and the refusal was right. The test now requires two nodes at exactly their
 |---|---|---|---|
 | `put -r` skips an older local file with other content. `get` keeps the content of another file (2 of 6 attempts) | Both compared size, Adler-32 and a time. Small files often share an Adler-32, and files of one commit share their time | The catalog stores each upload's CRC32C, and both commands compare it | `test_edit_with_the_same_adler32_is_not_skipped` |
 | A pool with no scratch tape stalls permanently (seeds 408, 416, 420 and 604) | Four causes; see [scheduling-policy.md](scheduling-policy.md#more-stalls-under-faults) | There | `tests/catalog/test_full_pool.py` |
+| A tape server takes 1.17 GB to archive 3 GB in files of 10 to 50 MB | A longer path doubled a pooled chunk. The pool then refused it, and never reached the chunks below. The paths in the benchmarks have one length | The pool tests the request, not the chunk. The same run takes 95 and 115 MB on the two servers | `ReusesChunksThatHaveGrown` |
+| In a full pool, a file whose tape copies all have unreadable labels is lost with one buffer disk (reproduced in SQL) | Its last salvageable copy was detached as soon as it had one replica | It needs two | `test_last_salvageable_copy_stays_until_its_file_has_two_replicas` |
+| A resumed `fta get` joins two versions of a file, if their prefixes share an Adler-32 (by reading) | The first request of a resume compared no ETag | It compares that of the partial file's id | `DownloadRestartsIfTheResumedPrefixIsAnotherFiles` |
+| `fta status` takes 1 to 2 s after 100,000 process starts | It summed the counters of every incarnation | Each incarnation carries the sums of its predecessors | `test_counters_outlive_their_incarnation` |
+| A removed buffer node is probed until the prober restarts (by reading) | Only an answer ended the probes | So does its removal | `ForgetsAnUnresponsiveNodeThatWasRemoved` |
+| A short tape in a full pool waits for an operator | See [lost-tapes.md](lost-tapes.md) | There | `test_short_tape_keeps_its_intact_prefix_and_takes_its_own_lost_copies` |
+| The AddressSanitizer build fails | A false warning of GCC 12 in `std::regex` | No regular expression | |
 
 ## The systemd units
 

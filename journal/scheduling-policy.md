@@ -260,17 +260,16 @@ The checker then ran faults on pools of 12 tapes that were 56 to 75% live, and s
 |---|---|---|
 | A repack never ends, with no damage (seed 416) | Its last files still lacked their other copy, so their rewrites were queued as ingest, which may not use the reserve | A job that replaces a copy is a repack job |
 | A library returns with an old disk, and five tapes are lost, the reserve among them (seed 408) | A lost tape was reused only after its copies had been rewritten elsewhere | With no scratch tape in the pool, lost copies leave their tape first |
-| The same, after that fix (seed 420) | The first fix deleted the segments, and with them their claim on the pool. A newly admitted repack and their rewrites then shared one tape | The segments stay, with a negated `tape_id`, and count as repack space |
+| The same, after that fix (seed 420) | The first fix deleted the segments, and with them their claim on the pool. A newly admitted repack and their rewrites then shared one tape | The segments stay, detached, and count as repack space |
 | A drive corrupts five copies during a repack (seed 604) | Their rewrites, which free no tape, filled the repack's only target | A claim defers such a rewrite unless the running repacks still fit. No repack starts without a margin while a mount holds such claims |
 
 A review of the detaching found two more defects. It could overwrite a copy that was only behind an unreadable label,
 or whose other copy was on a disabled tape. And a detached copy with no source kept the one-tape margin in force, which
 stopped every repack of the pool.
 
-Two other ways were considered, and not built. Queuing the repairs as ingest would keep them off the reserve, but their
-replicas would fill the buffer's repack space, which the repacks that they wait for need. Appending to the intact prefix
-of a lost tape would need no space at all, but the catalog does not know the last trailer of that prefix, which the check at
-each mount compares. So a pool can still wait for `fta tape add`, if a lost tape's intact prefix fits nowhere else.
+Queuing the repairs as ingest was considered, and not built. It would keep them off the reserve, but their replicas would
+fill the buffer's repack space, which the repacks that they wait for need. A fifth stall, of a lost tape whose intact prefix
+fits nowhere else, is in [lost-tapes.md](lost-tapes.md).
 
 ## Real runs before dataset placement
 

@@ -96,9 +96,29 @@ audits were clean, dead bytes peaked at 377 to 401 MB after the first quarter, a
 | Seed 8: a tape server | 20.4, 24.1, 25.5, 25.1 | 26.9, 27.2, 35.2 |
 | Seed 7: a standby's PostgreSQL | 17.2, 17.2, 17.2, 17.2 | 17.2, 17.2, 21.5 |
 
-Each failure is one sample, of 79 or 148, after which the value returns. A short-lived backend and a burst of transfer
-buffers would explain them; neither was traced. That is not growth, but the criterion has not been changed, and the soak has
-not been repeated. A criterion on medians would need an independent review and a new run.
+Each failure is one sample, of 79 or 148, after which the value returns. A run of 25 minutes on 937620c (seed 9), which
+passed, was traced every 0.13 s:
+
+- A standby's spike is the supervisor's own status connection: 3 to 4 MB, in 0.7% of the readings, never in two in a row.
+- A tape server's is 8 to 14 MB, mostly for one reading, while the five threads of a write mount's feed exist. That is the
+  read-ahead of a backlog, which has a fixed bound.
+
+Neither is a defect, so the criterion was wrong: whether a quarter's peak includes a burst was chance. The soak now takes
+twenty readings a sample, with unchanged limits. The first replacement compared the median and the mean of the twenty highest
+readings. An independent review resampled the trace with added growth, found that weaker for short events, and added the mean
+of the five highest and the highest value that two consecutive readings reach. Runs that fail, of 500 for a tape server:
+
+| Added growth, in multiples of the allowance | One reading | Median and top twenty | All four |
+|---|---|---|---|
+| None (whole cluster) | 42% | 0% | 4%; 10% on a shorter trace |
+| Linear, 1.5 | 49% | 86% | 91% |
+| Linear behind an earlier peak, 2 | 0% | 100% | 100% |
+| In the last two minutes, 1.5 | 49% | 15% | 48% |
+| For 2 s, 2 | 26% | 0% | 71% |
+| Rare bursts, 2 | 26% | 2% | 50% |
+
+Short events of 1.25 to 1.5 allowances are still caught up to 15 points less often than before, about the old rate of false
+alarms for one process. `tests/bench/test_soak_criterion.py` holds the criterion to these shapes.
 
 etcd does level off in the longer run: the three members' peaks in the last two quarters were 42.5 and 42.9, 38.2 and 38.1,
 and 39.4 and 39.4 MB.
