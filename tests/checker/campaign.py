@@ -35,7 +35,7 @@ def run_seed_in_subprocess(seed: int, options: argparse.Namespace, is_isolated: 
     process = subprocess.run(["unshare", "--net"] * is_isolated + [sys.executable, __file__, "--run-seed",
                              json.dumps(arguments)], capture_output=True, text=True)
     result: Record = json.loads(process.stdout) if process.returncode == 0 else {
-        "faults": {}, "outcomes": {}, "violations": [["checker_error", process.stderr[-1500:]]]}
+        "faults": {}, "outcomes": {}, "truncations": {}, "violations": [["checker_error", process.stderr[-1500:]]]}
     if result["violations"] or options.keep:
         (directory / "result.json").write_text(json.dumps(result, indent=1))
         for path in [*directory.glob("catalog-*/catalog-*/etcd"), *directory.glob("*/*.old"),
@@ -43,9 +43,8 @@ def run_seed_in_subprocess(seed: int, options: argparse.Namespace, is_isolated: 
             shutil.rmtree(path)
     else:
         shutil.rmtree(directory)
-    note = f"{result['added_tape_count']} tapes added, " if result.get("added_tape_count") else ""
     print(f"seed {seed}: {sum(result['faults'].values())} faults, {sum(result['outcomes'].values())} operations, "
-          f"{note}{len(result['violations'])} violations{f', kept in {directory}' * directory.exists()}\n" +
+          f"{len(result['violations'])} violations{f', kept in {directory}' * directory.exists()}\n" +
           format_violations([Violation(*violation) for violation in result["violations"]]), end="", flush=True)
     return result
 
@@ -74,7 +73,7 @@ def main() -> int:
         print("no partitions: they need root, network namespaces and nftables")
     with concurrent.futures.ThreadPoolExecutor(options.parallel) as pool:
         results = list(pool.map(lambda seed: run_seed_in_subprocess(seed, options, is_isolated), options.seeds))
-    for name in ("outcomes", "faults"):
+    for name in ("outcomes", "faults", "truncations"):
         counts = collections.Counter[str]()
         for result in results:
             counts.update(result[name])

@@ -12,6 +12,7 @@ from injector import Injector
 from node_state import CATALOG_DETAILS
 from simulated_cluster import LIBRARIES, NODE_HOSTS, SimulatedCluster
 from storage import flip_bit, list_replica_paths, restore_snapshot, take_snapshot
+from tape_truncation import OLD_COPY_SCOPES, restore_copy_after_truncations
 
 # Transient faults continue during a repair.
 REPAIR_TIMEOUT_S = 150
@@ -125,6 +126,8 @@ def list_destructive_faults(cluster: Cluster) -> dict[str, Callable[[Injector, r
         faults |= {f"{age}_disk_library": functools.partial(replace_disk, "library", age) for age in ("empty", "old")}
         faults |= {kind: functools.partial(damage_tape, kind)
                    for kind in ("flipped_bit_tape", "truncated_tape", "missing_tape")}
+        faults |= {f"truncations_then_old_{scope}": functools.partial(restore_copy_after_truncations, scope)
+                   for scope in OLD_COPY_SCOPES}
         faults |= {point: functools.partial(corrupt_at_point, role, point) for role, point in [
             ("buffer", "disk.read_error"), ("tape", "drive.read_error"), ("tape", "drive.corrupt_read"),
             ("tape", "drive.corrupt_write")]}

@@ -1,7 +1,6 @@
 """One seed: starts a cluster, runs the workload under faults, and checks the history."""
 
 import collections
-import contextlib
 import json
 import pathlib
 import random
@@ -25,7 +24,7 @@ from recording_client import RecordingClient, Request, has_status
 from simulated_cluster import SimulatedCluster
 from standalone import are_all_nodes_alive, count_outcomes
 from storage import measure_payload_bytes, summarize_storage
-from tape_operator import add_required_tapes
+from tape_truncation import count_truncations, sample_truncations
 from versions import Versions
 from watchdog import watch_status
 from workload import Workload
@@ -95,7 +94,7 @@ def finish_run(injector: Injector, timeout_s: float, reclaim_deadline_s: float) 
     history_path.with_name("storage.json").write_text(json.dumps(summary))
     history = load_history(history_path)
     return {"faults": count_faults(history), "outcomes": count_outcomes(history),
-            "added_tape_count": len(select_events(history, "tape_added")),
+            "truncations": count_truncations(history),
             "violations": check_history(history, [summary])}
 
 
@@ -135,11 +134,10 @@ def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_fa
         cluster.start()
         client = RecordingClient(cluster.list_endpoints(), cluster.read_token(), Recorder(directory / "history.jsonl"))
         injector = Injector(cluster, Workload(client, seed, cluster.get_library_directories()))
-        injector.workload.other_clients.append(lambda: sample_disk_usage(injector))
+        injector.workload.other_clients += [lambda: sample_disk_usage(injector), lambda: sample_truncations(injector)]
         if has_full_pools:
             injector.workload.other_clients.append(PoolFiller(injector.workload).run)
-        with (watch_status(client, lambda: describe_members(cluster)),
-              add_required_tapes(injector) if has_full_pools else contextlib.nullcontext()):
+        with watch_status(client, lambda: describe_members(cluster)):
             run_workload(injector, schedule, has_faults, lambda: take_catalog_snapshot(injector))
         result = finish_run(injector, RECOVERY_TIMEOUT_S, RECLAIM_DEADLINE_S)
         if has_faults:

@@ -7,6 +7,7 @@ import pytest
 
 from history import hash_bytes
 from storage import compute_crc32c, describe_replica, describe_tape
+from tape_truncation import read_tape_state
 
 CONTENT = b"content"
 
@@ -45,3 +46,11 @@ def test_damage_is_noticed(tmp_path, name, data, describe):
         assert "error" in describe_bytes(data[:index] + bytes([data[index] ^ 1]) + data[index + 1:])
         if describe is describe_replica or index not in (0, len(LABEL)):
             assert "error" in describe_bytes(data[:index])
+
+
+@pytest.mark.parametrize("memory_generation, expected", [(1, (1, 0, 100)), (3, (1, 2, 100)), (0, None)])
+def test_truncations_are_counted_from_the_cartridge_memory(tmp_path, memory_generation, expected):
+    label = encode_record(b"L", struct.pack("<8sH32sqq", b"FTA-TAPE", 1, b"0" * 32, 1, memory_generation))
+    (tmp_path / "a.memory").write_bytes(encode_record(b"M", struct.pack("<qq", -1, 100) + label))
+    (tmp_path / "a.tape").write_bytes(TAPE)
+    assert read_tape_state(tmp_path / "a.tape") == expected
