@@ -64,7 +64,7 @@ Status probe_latencies(const Run& run, const std::string& name,
     FTA_TRY(put_file(run, path));
     latencies.put.add_since(due_s);
     const double get_start_s = get_monotonic_s();
-    FTA_TRY(read_and_compare(run, path));
+    FTA_TRY(read_and_compare(run.client, path, run.stop));
     latencies.get.add_since(get_start_s);
     return {};
   };
@@ -147,7 +147,7 @@ Status measure_puts(const Run& run) {
                         paths.push_back(get_path(index));
                       }
                       FTA_TRY(check_localities(run, paths, false));
-                      return read_and_compare(run, paths.back()).or_else([](const Error& error) {
+                      return read_and_compare(run.client, paths.back(), run.stop).or_else([](const Error& error) {
                         return error.code == ErrorCode::not_on_disk ? Status() : tl::unexpected(error);
                       });
                     }));

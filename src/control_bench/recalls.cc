@@ -157,7 +157,7 @@ Result<std::vector<std::string>> check_request(const Run& run, const Batch& batc
     if (file.state != catalog::StageState::completed) {
       return make_error(ErrorCode::internal, "the recall of {} is {}: {}", file.path, get_name(file.state), file.error);
     }
-    if (paths.size() % kReadBackStride == 0) FTA_TRY(read_and_compare(run, file.path));
+    if (paths.size() % kReadBackStride == 0) FTA_TRY(read_and_compare(run.client, file.path, run.stop));
     paths.push_back(file.path);
   }
   return paths;

@@ -63,16 +63,16 @@ Status put_file(const Run& run, const std::string& path) {
   return {};
 }
 
-Status read_and_compare(const Run& run, const std::string& path) {
-  std::string content;
-  const auto sink = [&](int64_t offset, std::string_view data) {
-    content.replace(offset, std::string::npos, data);
-    return Status();
+Status read_and_compare(client::Client& client, const std::string& path, const std::stop_token& stop) {
+  const auto report_mismatch = [&] { return make_error(ErrorCode::corrupt, "{} has the wrong content", path); };
+  bench::ContentMatcher matcher({{get_content_seed(path), kFileBytes}});
+  // The sink compares, because the client discards an attempt whose Adler-32 is wrong and starts again at offset 0.
+  const auto sink = [&](int64_t offset, std::string_view data) -> Status {
+    if (!matcher.compare_bytes(offset, data)) return report_mismatch();
+    return {};
   };
-  FTA_TRY(run.client.get_file({.path = path, .sink = sink}, {.stop = run.stop}));
-  std::string expected(kFileBytes, '\0');
-  bench::generate_content(get_content_seed(path), 0, expected);
-  return content == expected ? Status() : make_error(ErrorCode::corrupt, "{} has the wrong content", path);
+  const client::FileDigest digest = FTA_TRY(client.get_file({.path = path, .sink = sink}, {.stop = stop}));
+  return matcher.get_matching_seeds(digest.size).empty() ? report_mismatch() : Status();
 }
 
 Result<std::multimap<std::string, double>> scrape_metric(const Run& run, Role role, const std::string& prefix) {

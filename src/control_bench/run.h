@@ -44,7 +44,8 @@ Status wait_for_zero(const Run& run, const std::function<int64_t(const catalog::
 // The content of a file is derived from its path.
 int64_t get_content_seed(const std::string& path);
 Status put_file(const Run& run, const std::string& path);
-Status read_and_compare(const Run& run, const std::string& path);
+// Returns the error `corrupt` if any attempt receives a wrong byte.
+Status read_and_compare(client::Client& client, const std::string& path, const std::stop_token& stop);
 
 // The samples of one metric over all nodes of `role`, as pairs of the text after `prefix` and the value.
 Result<std::multimap<std::string, double>> scrape_metric(const Run& run, Role role, const std::string& prefix);
