@@ -3,12 +3,12 @@
 #include <future>
 
 #include "catalog/admin_operations.h"
+#include "common/api.h"
 #include "common/clock.h"
 
 namespace fta::admin {
 namespace {
 
-constexpr double kAuditTimeoutS = 7 * 86'400;  // A deep audit reads whole disks. A dead node is detected by its lease.
 constexpr double kLeaseCheckIntervalS = 0.5;
 
 // Checks that names, files, replicas, segments, tape totals and queues agree, in one snapshot. Reports at most 1,000
@@ -71,7 +71,7 @@ Result<AuditOutcome> audit_cluster(const node::NodeContext& context, const Audit
                              make_error(ErrorCode::unavailable, "no node has registered for it");
                          for (const catalog::NodeInfo& node : part.second) {
                            report = audit_node(context, node, request, stop);
-                           if (report) break;
+                           if (report || stop.stop_requested()) break;
                          }
                          return report;
                        }));

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/api.h"
+
 namespace fta::admin {
 namespace {
 
@@ -81,10 +83,9 @@ std::string format_metrics(const catalog::ClusterStatus& status) {
                {{"pool", pool.name}});
   }
   for (const auto& [name, value] : counters) {
-    constexpr std::string_view kPrefix = "drive_s.";
-    if (!name.starts_with(kPrefix)) continue;
+    if (!name.starts_with(kDriveSecondsPrefix)) continue;
     add_sample(families, {"drive_seconds_total", value, "Drive time by activity."},
-               {{"activity", name.substr(kPrefix.size())}});
+               {{"activity", name.substr(kDriveSecondsPrefix.size())}});
   }
   return prometheus::TextSerializer().Serialize(families);
 }

@@ -11,6 +11,8 @@
 #include <array>
 #include <memory>
 
+#include "common/base64.h"
+
 namespace fta::auth {
 namespace {
 
@@ -149,13 +151,10 @@ Result<std::string> decode_base64url(std::string_view text) {
   std::ranges::replace(base64, '-', '+');
   std::ranges::replace(base64, '_', '/');
   base64.resize((base64.size() + 3) / 4 * 4, '=');
-  std::string bytes(base64.size(), '\0');
-  if (text.size() % 4 == 1 || text.find_first_of("+/= \t\r\n") != text.npos ||
-      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()), get_bytes(base64),
-                      static_cast<int>(base64.size())) < 0) {
+  Result<std::string> bytes = decode_base64(base64);
+  if (!bytes || text.size() % 4 == 1 || text.find_first_of("+/= \t\r\n") != text.npos) {
     return make_error(ErrorCode::invalid_argument, "invalid base64url");
   }
-  bytes.resize(text.size() * 3 / 4);
   return bytes;
 }
 

@@ -7,13 +7,11 @@
 #include "bench/preload.h"
 #include "bench/verification.h"
 #include "cluster/cluster.h"
+#include "common/api.h"
 #include "common/clock.h"
 
 namespace fta::bench {
 namespace {
-
-constexpr double kMaxAwaitedDeadlineS = 3'600;
-constexpr std::string_view kDriveSecondsPrefix = "drive_s.";
 
 // Long enough for a failover, and for a few mounts that each move the largest file.
 double compute_stall_timeout_s(const Trace& trace, const Settings& settings) {

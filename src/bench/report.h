@@ -12,6 +12,9 @@
 
 namespace fta::bench {
 
+// A run does not wait for reclaim if reclaim_deadline_s is longer.
+inline constexpr double kMaxAwaitedDeadlineS = 3'600;
+
 // One value per file or operation, in seconds.
 struct WaitSamples {
   std::vector<double> put_latencies_s;

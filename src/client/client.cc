@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kMaxBulkBytes = 16 << 20;  // Of the paths in one request; with escapes, within the server's limit.
 constexpr size_t kMaxParallelPageCount = 8;
 constexpr int kPageOverlapCount = 16;  // Tolerates that many concurrent deletes between two pages of a listing.
-constexpr double kAuditTimeoutS = 7 * 86'400;
 
 struct ClusterFile {
   std::vector<std::string> endpoints;

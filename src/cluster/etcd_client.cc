@@ -1,6 +1,6 @@
 #include "cluster/etcd_client.h"
 
-#include <openssl/evp.h>
+#include "common/base64.h"
 
 namespace fta::cluster {
 namespace {
@@ -23,15 +23,8 @@ struct AuthenticateResponse {
   FTA_FIELDS(AuthenticateResponse, token)
 };
 
-std::string convert_base64(decltype(EVP_EncodeBlock) convert, std::string_view input) {
-  std::string output(2 * input.size() + 4, '\0');
-  convert(reinterpret_cast<unsigned char*>(output.data()), reinterpret_cast<const unsigned char*>(input.data()),
-          static_cast<int>(input.size()));
-  return output.substr(0, output.find('\0'));
-}
-
 std::string encode_key(const std::string& key) {
-  return convert_base64(EVP_EncodeBlock, fmt::format("/service/{}/{}", EtcdClient::kScope, key));
+  return encode_base64(fmt::format("/service/{}/{}", EtcdClient::kScope, key));
 }
 
 }  // namespace
@@ -87,7 +80,7 @@ Result<EtcdEntry> EtcdClient::get(const std::string& key, int64_t revision) {
   const auto response =
       FTA_TRY(call("/kv/range", {{"key", encode_key(key)}, {"revision", revision}}).and_then(from_json<RangeResponse>));
   if (response.kvs.empty()) return EtcdEntry{};
-  return EtcdEntry{convert_base64(EVP_DecodeBlock, response.kvs[0].value), std::stoll(response.kvs[0].mod_revision)};
+  return EtcdEntry{FTA_TRY(decode_base64(response.kvs[0].value)), std::stoll(response.kvs[0].mod_revision)};
 }
 
 Result<bool> EtcdClient::compare_and_set(const std::map<std::string, int64_t>& expected_revisions,
@@ -97,7 +90,7 @@ Result<bool> EtcdClient::compare_and_set(const std::map<std::string, int64_t>& e
     comparisons.push_back({{"key", encode_key(compared_key)}, {"target", "MOD"}, {"mod_revision", revision}});
   }
   json::object change = {{"key", encode_key(key)}};
-  if (value) change["value"] = convert_base64(EVP_EncodeBlock, *value);
+  if (value) change["value"] = encode_base64(*value);
   json::array operations;
   operations.emplace_back(json::object{{value ? "request_put" : "request_delete_range", change}});
   const json::value response = FTA_TRY(call("/kv/txn", {{"compare", comparisons}, {"success", operations}}));

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/fields.h"
@@ -19,6 +20,13 @@ inline constexpr const char* kUsageTarget = "/api/files/usage";
 // GET /api/admin/status and POST /api/admin/audit stand beside the operations of catalog/admin_operations.h.
 inline constexpr const char* kStatusTarget = "/api/admin/status";
 inline constexpr const char* kAuditTarget = "/api/admin/audit";
+
+// A deep audit reads whole disks. A dead node is detected by its lease.
+inline constexpr double kAuditTimeoutS = 7 * 86'400;
+
+// In the counters of a node's report and of the status, this prefix and an activity's name are the key of drive
+// seconds.
+inline constexpr std::string_view kDriveSecondsPrefix = "drive_s.";
 
 struct DeleteOutcome {
   int64_t deleted_count = 0;

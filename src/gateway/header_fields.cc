@@ -1,12 +1,11 @@
 #include "gateway/header_fields.h"
 
-#include <openssl/evp.h>
-
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <limits>
 
+#include "common/base64.h"
 #include "common/json.h"
 #include "common/path.h"
 #include "http/message.h"
@@ -48,16 +47,6 @@ std::optional<double> sum_duration_components(std::string_view text, std::string
     text = std::string_view(end + 1, text.end());
   }
   return total_s;
-}
-
-// Returns an empty string if `text` is not base64. The result must not end in NUL, which marks padding.
-std::string decode_base64_text(std::string_view text) {
-  std::string decoded(text.size(), '\0');
-  const int length =
-      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(decoded.data()),
-                      reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
-  decoded.resize(length < 0 ? 0 : decoded.find_last_not_of('\0') + 1);
-  return decoded;
 }
 
 }  // namespace
@@ -103,7 +92,7 @@ Result<double> parse_duration_s(std::string_view text) {
 
 std::string parse_collocation_hint(std::string_view field) {
   constexpr size_t kMaxHintBytes = 1024;
-  const auto metadata = parse_json(decode_base64_text(field));
+  const auto metadata = decode_base64(field).and_then(parse_json<json::value>);
   if (!metadata) return {};
   std::vector<json::value> levels;
   for (const char* level : {"0", "1", "2", "3"}) {

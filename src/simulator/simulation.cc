@@ -11,10 +11,10 @@
 namespace fta::simulator {
 namespace {
 
+using bench::kMaxAwaitedDeadlineS;
 using bench::OperationKind;
 
 constexpr double kCatalogFailoverS = 10;
-constexpr double kMaxAwaitedDeadlineS = 3600;
 constexpr double kStallCycles = 2000;  // The run is abandoned after this long with no drive at work.
 
 using Action = std::pair<double, MountId>;  // The time at which the action of that mount's drive ends.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/api.h"
 #include "common/clock.h"
 
 namespace fta::tape {
@@ -109,7 +110,7 @@ catalog::DriveStatus Drive::get_status() const {
 }
 
 void Drive::add_counters(std::map<std::string, double>& counters) const {
-  const auto get_key = [](DriveActivity activity) { return std::string("drive_s.") + get_name(activity); };
+  const auto get_key = [](DriveActivity activity) { return std::string(kDriveSecondsPrefix) + get_name(activity); };
   const std::scoped_lock lock(mutex_);
   counters["mount_count"] += static_cast<double>(mount_count_);
   counters["tape_read_bytes"] += static_cast<double>(read_bytes_);
