@@ -128,6 +128,9 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | A removed buffer node is probed until the prober restarts (by reading) | Only an answer ended the probes | So does its removal | `ForgetsAnUnresponsiveNodeThatWasRemoved` |
 | A short tape in a full pool waits for an operator | See [lost-tapes.md](lost-tapes.md) | There | `test_short_tape_keeps_its_intact_prefix_and_takes_its_own_lost_copies` |
 | The AddressSanitizer build fails | A false warning of GCC 12 in `std::regex` | No regular expression | |
+| An issuer with `base_path` in place of `base_directory` gets all of `/`. `set_directory_protected` with `"protected": true` removes the protection. A bulk delete with `"dry_run": true` deletes | Unknown JSON members were ignored, and the setters' booleans defaulted to false | The issuers file, the admin API, `/api/files/` and bulk delete reject unknown members. The setters require their boolean | `RejectsAnUnknownMemberInTheIssuersFile`, `test_unknown_member_or_missing_state_changes_nothing`, `test_bulk_delete_is_atomic_and_limited` |
+| The control-plane benchmark misses transient wrong bytes | After an Adler-32 mismatch the client starts again at offset 0, and the sink overwrote the first attempt | The sink compares each part | `ReportsWrongBytesThatARetryWouldReplace` |
+| An interrupted `fta audit --deep` still reads every disk and tape, and each repeat adds a scan | No handler noticed the closed connection, because none writes before its end | The gateway and the nodes poll the connection, and the scans check for cancellation after each block. The catalog's query still runs to its end | `test_interrupted_audit_is_cancelled_on_every_node` |
 
 ## The systemd units
 

@@ -9,6 +9,8 @@
 #include "common/api.h"
 #include "common/path.h"
 #include "common/random.h"
+#include "common/strict_json.h"
+#include "http/cancellation.h"
 
 namespace fta::admin {
 namespace {
@@ -18,6 +20,8 @@ using auth::Permission;
 constexpr int kMaxRowLimit = 100'000;
 constexpr size_t kMaxRequestBytes = 4 << 20;
 
+enum class Effect { none, change };
+
 bool has_only_printable_text(const json::value& value) {
   if (value.is_string()) return is_printable_text(value.get_string());
   if (value.is_array()) return std::ranges::all_of(value.get_array(), has_only_printable_text);
@@ -26,10 +30,25 @@ bool has_only_printable_text(const json::value& value) {
   });
 }
 
+// The state that a setter assigns has no default: `false` would lift a protection or take drives down.
+template <class Operation>
+Status check_state_is_given(const Operation& operation, const json::object& body) {
+  Status status;
+  visit_fields(operation, [&](std::string_view name, const auto&) {
+    const json::value* member = body.if_contains(name);
+    if (name.starts_with("is_") && (member == nullptr || member->is_null())) {
+      status = make_error(ErrorCode::invalid_argument, "member {:?} is missing; expected true or false", name);
+    }
+  });
+  return status;
+}
+
 // Reads an operation from the request, and establishes the catalog's preconditions on its fields.
 template <class Operation>
-Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal& principal) {
-  auto operation = FTA_TRY(exchange.read_json<Operation>(kMaxRequestBytes));
+Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal& principal, Effect effect) {
+  const json::value body = FTA_TRY(exchange.read_json(kMaxRequestBytes));
+  auto operation = FTA_TRY(from_strict_json<Operation>(body));
+  if (effect == Effect::change) FTA_TRY(check_state_is_given(operation, body.get_object()));
   if constexpr (requires { operation.path; }) operation.path = FTA_TRY(normalize_path(operation.path));
   if constexpr (requires { operation.limit; }) {
     if (operation.limit < 1 || operation.limit > kMaxRowLimit) {
@@ -46,13 +65,11 @@ Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal
   return operation;
 }
 
-enum class Effect { none, change };
-
 template <class... Operations>
 void add_operator_routes(const node::NodeContext& context, Effect effect) {
   const auto add_route = [&]<class Operation>(std::type_identity<Operation>) {
     const auto handle = [&context, effect](http::Exchange& exchange, const auth::Principal& principal) -> Status {
-      const auto operation = FTA_TRY(read_operation<Operation>(exchange, principal));
+      const auto operation = FTA_TRY(read_operation<Operation>(exchange, principal, effect));
       const auto response = FTA_TRY(context.get_catalog().call(operation));
       if (effect == Effect::change) {
         spdlog::info("operator call: user={:?} function={} request={}", principal.subject, Operation::kFunction,
@@ -69,7 +86,7 @@ template <class Operation>
 void add_user_route(const node::NodeContext& context, const char* target) {
   context.add_route("POST", target, Permission::authenticated,
                     [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
-                      auto operation = FTA_TRY(read_operation<Operation>(exchange, principal));
+                      auto operation = FTA_TRY(read_operation<Operation>(exchange, principal, Effect::none));
                       if constexpr (requires { operation.file_id; })
                         operation.file_id = {};  // An id would bypass the check of the path.
                       FTA_TRY(principal.require_permission(Permission::stat, operation.path));
@@ -95,11 +112,12 @@ void add_status_routes(const node::NodeContext& context) {
         return exchange.send_response(
             {200, {{"Content-Type", "text/plain; version=0.0.4"}}, format_metrics(FTA_TRY(get_status()))});
       });
-  context.add_route("POST", kAuditTarget, Permission::admin,
-                    [&context](http::Exchange& exchange, const auth::Principal&) -> Status {
-                      const auto request = FTA_TRY(exchange.read_json<AuditRequest>(kMaxRequestBytes));
-                      return exchange.respond_json(FTA_TRY(audit_cluster(context, request, exchange.get_stop_token())));
-                    });
+  context.add_route(
+      "POST", kAuditTarget, Permission::admin, [&context](http::Exchange& exchange, const auth::Principal&) -> Status {
+        const auto request = FTA_TRY(exchange.read_json(kMaxRequestBytes).and_then(from_strict_json<AuditRequest>));
+        const auto audit = [&](const std::stop_token& stop) { return audit_cluster(context, request, stop); };
+        return exchange.respond_json(FTA_TRY(http::run_cancellable_task(exchange, audit)));
+      });
 }
 
 // These files hold no data, so they need no token; the page asks for one.

@@ -5,6 +5,7 @@
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/path.h"
+#include "common/strict_json.h"
 #include "http/client.h"
 
 namespace fta::auth {
@@ -27,8 +28,9 @@ Result<JsonWebKeySet> read_key_set(const IssuerConfig& config) {
 }
 
 Result<std::vector<IssuerConfig>> parse_issuer_configs(std::string_view text) {
-  auto configs = FTA_TRY(parse_json<std::vector<IssuerConfig>>(text));
-  for (IssuerConfig& config : configs) {
+  std::vector<IssuerConfig> configs;
+  for (const json::value& element : FTA_TRY(parse_json<std::vector<json::value>>(text))) {
+    IssuerConfig& config = configs.emplace_back(FTA_TRY(from_strict_json<IssuerConfig>(element)));
     if (config.issuer.empty() || !is_printable_text(config.issuer) || config.issuer.find('#') != std::string::npos ||
         config.audiences.empty() || config.jwks.empty() || config.jwks.starts_with("http://")) {
       return make_error(ErrorCode::invalid_argument,

@@ -244,6 +244,15 @@ TEST_F(TokenTest, DownloadsKeysOnlyFromATrustedServer) {
   EXPECT_EQ(get_rejection(create_outside_token()), "accepted");
 }
 
+TEST_F(TokenTest, RejectsAnUnknownMemberInTheIssuersFile) {
+  config.settings.token_issuers_file = get_path("issuers.json");
+  ASSERT_TRUE(replace_file(get_path("issuers.json"),
+                           R"([{"issuer": "a", "audiences": ["b"], "jwks": "keys.json", "base_path": "/vo"}])"));
+  const auto loaded = TokenAuthority::load(config);
+  ASSERT_FALSE(loaded);
+  EXPECT_NE(loaded.error().message.find("unknown member \"base_path\""), std::string::npos);
+}
+
 TEST_F(TokenTest, UrlSignatureIsBoundToMethodFileAndExpiry) {
   const std::string signature = authority->sign_url("GET", FileId{7}, 60);
   EXPECT_TRUE(TokenAuthority::load(config).value()->verify_url(signature, "GET", FileId{7}));

@@ -10,6 +10,7 @@
 #include "buffer/replica_routes.h"
 #include "buffer/state_follower.h"
 #include "common/fault_point.h"
+#include "node/audit_route.h"
 
 namespace fta::buffer {
 namespace {
@@ -91,8 +92,8 @@ struct BufferNode::Parts {
     context.add_route(
         "GET", kReplicaPath, auth::Permission::internal,
         [this](http::Exchange& exchange, const auth::Principal&) { return send_replica(local, exchange); });
-    context.add_json_route<AuditRequest>(kAuditPath, auth::Permission::internal, [this](const AuditRequest& request) {
-      return audit_replicas(context, local, request.is_deep);
+    node::add_audit_route(context, [this](bool is_deep, const std::stop_token& stop) {
+      return audit_replicas(context, local, is_deep, stop);
     });
   }
 

@@ -4,6 +4,7 @@
 
 #include "buffer/state_follower.h"
 #include "common/fault_point.h"
+#include "node/audit_route.h"
 
 namespace fta::buffer {
 namespace {
@@ -57,13 +58,14 @@ Status report_missing_replicas(node::NodeContext& context, LocalReplicas& local,
 
 class Audit {
  public:
-  Audit(node::NodeContext& context, LocalReplicas& local, bool is_deep)
-      : context_(context), local_(local), is_deep_(is_deep) {}
+  Audit(node::NodeContext& context, LocalReplicas& local, bool is_deep, std::stop_token stop)
+      : context_(context), local_(local), is_deep_(is_deep), stop_(std::move(stop)) {}
 
   Result<AuditReport> run_audit() {
     FTA_TRY(visit_recorded_replicas(context_, std::bind_front(&Audit::check_records, this)));
     std::vector<StoredReplica> files;
     for (int shard_index = 0; shard_index < ReplicaStore::kShardCount; ++shard_index) {
+      FTA_TRY(check_not_cancelled());
       std::ranges::copy(FTA_TRY(local_.store.list_shard(shard_index)), std::back_inserter(files));
       if (files.size() >= kBatchSize) FTA_TRY(check_files(std::exchange(files, {})));
     }
@@ -72,10 +74,12 @@ class Audit {
   }
 
  private:
+  Status check_not_cancelled() const { return node::check_audit_not_cancelled(stop_, report_); }
+
   Status check_replica(const ReplicaRecord& record) {
     if (!local_.table.find(record.replica_id)) return make_error(ErrorCode::not_found, "the replica is missing");
     ReplicaFileReader file = FTA_TRY(local_.open_file(record.replica_id, get_file_record(record)));
-    return is_deep_ ? file.verify_blocks([](int64_t) { return Status(); }) : Status();
+    return is_deep_ ? file.verify_blocks([&](int64_t) { return check_not_cancelled(); }) : Status();
   }
 
   // A replica that is recorded both before and after a failed check was not evicted meanwhile: ids are never reused.
@@ -84,7 +88,9 @@ class Audit {
     std::map<ReplicaId, std::pair<ReplicaRecord, Error>> failures;
     for (const ReplicaRecord& record : records) {
       ++report_.checked_count;
-      if (const Status status = check_replica(record); !status) {
+      const Status status = check_replica(record);
+      FTA_TRY(check_not_cancelled());  // A cancelled read is not a violation.
+      if (!status) {
         suspects.push_back({{record.replica_id, record.file_id}});
         failures[record.replica_id] = {record, status.error()};
       }
@@ -140,6 +146,7 @@ class Audit {
   node::NodeContext& context_;
   LocalReplicas& local_;
   const bool is_deep_;
+  const std::stop_token stop_;
   AuditReport report_;
 };
 
@@ -169,8 +176,9 @@ Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local) {
   return {};
 }
 
-Result<AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep) {
-  return Audit(context, local, is_deep).run_audit();
+Result<AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep,
+                                   const std::stop_token& stop) {
+  return Audit(context, local, is_deep, stop).run_audit();
 }
 
 }  // namespace fta::buffer

@@ -17,8 +17,9 @@ Status visit_recorded_replicas(node::NodeContext& context,
 Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local);
 
 // Reports recorded replicas that are missing or damaged, which also starts their repair, and files that the catalog
-// does not record. Safe while the node serves.
-Result<AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep);
+// does not record. Safe while the node serves. Fails with `cancelled` after `stop`.
+Result<AuditReport> audit_replicas(node::NodeContext& context, LocalReplicas& local, bool is_deep,
+                                   const std::stop_token& stop);
 
 // Repeats `operation` until its outcome is known.
 template <class Operation>

@@ -2,10 +2,12 @@
 
 #include <map>
 
+#include "common/base64.h"
 #include "common/checksum.h"
 #include "common/json.h"
 #include "common/parallel.h"
 #include "common/path.h"
+#include "common/strict_json.h"
 
 namespace fta {
 namespace {
@@ -32,6 +34,24 @@ TEST(Json, RoundTripsAllFieldTypes) {
 
 TEST(Json, ErrorNamesTheMember) {
   EXPECT_EQ(parse_json<Sample>(R"({"codes":3})").error().message, "codes: expected an array");
+}
+
+TEST(Json, OnlyStrictReadingRejectsAnUnknownMember) {
+  const json::value source = {{"count", 1}, {"total", 2}};
+  EXPECT_TRUE(from_json<Sample>(source));
+  EXPECT_EQ(from_strict_json<Sample>(source).error().message,
+            "unknown member \"total\"; the members are [file_id, count, codes, totals]");
+  EXPECT_EQ(from_strict_json<Sample>({{"count", 1}, {"file_id", 2}}).value().count, 1);
+  EXPECT_EQ(from_strict_json<Sample>(json::array()).error().message, "expected an object");
+}
+
+TEST(Base64, RoundTripsEveryPaddingAndNulBytes) {
+  EXPECT_EQ(encode_base64("foob"), "Zm9vYg==");
+  const std::string bytes("\0\xff\0\0\0", 5);
+  for (size_t size = 0; size <= bytes.size(); ++size) {
+    EXPECT_EQ(decode_base64(encode_base64(bytes.substr(0, size))).value(), bytes.substr(0, size));
+  }
+  for (const char* text : {"Z", "Zm9vYg", "Zm9!", "=="}) EXPECT_FALSE(decode_base64(text)) << text;
 }
 
 TEST(Path, NormalizesSlashesAndKeepsOtherCharacters) {

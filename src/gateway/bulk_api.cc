@@ -11,7 +11,7 @@ namespace fta::gateway {
 namespace {
 
 Status delete_files(const Call& call) {
-  const std::vector<std::string> texts = FTA_TRY(read_path_list(call));
+  const std::vector<std::string> texts = FTA_TRY(read_path_list(call, UnknownMembers::reject));
   const catalog::DeleteFiles operation{FTA_TRY(call.get_identity()),
                                        FTA_TRY(authorize_paths(call, texts, auth::Permission::modify))};
   FTA_FAULT_POINT("delete.before_bulk_commit");

@@ -2,6 +2,7 @@
 
 #include "common/api.h"
 #include "common/parallel.h"
+#include "common/strict_json.h"
 #include "gateway/paths.h"
 
 namespace fta::gateway {
@@ -14,8 +15,9 @@ struct PathList {
 
 }  // namespace
 
-Result<std::vector<std::string>> read_path_list(const Call& call) {
-  PathList list = FTA_TRY(call.exchange.read_json<PathList>());
+Result<std::vector<std::string>> read_path_list(const Call& call, UnknownMembers unknown_members) {
+  const auto convert = unknown_members == UnknownMembers::reject ? from_strict_json<PathList> : from_json<PathList>;
+  PathList list = FTA_TRY(call.exchange.read_json().and_then(convert));
   if (!list.paths) return make_error(ErrorCode::invalid_argument, "the body has no \"paths\" array");
   if (list.paths->size() > kMaxBulkPaths) {
     return make_error(ErrorCode::too_large, "paths has {} entries; the limit is {}", list.paths->size(), kMaxBulkPaths);

@@ -8,8 +8,12 @@ namespace fta::gateway {
 // The most paths in one catalog call, unless the request is atomic. This bounds how long a call holds its row locks.
 inline constexpr size_t kPartPathCount = 4000;
 
-// Returns the paths of a {"paths": [...]} body as the client spelled them.
-Result<std::vector<std::string>> read_path_list(const Call& call);
+enum class UnknownMembers { ignore, reject };
+
+// Returns the paths of a {"paths": [...]} body as the client spelled them. Only FTA's own calls reject other members:
+// clients of the Tape REST API may send them.
+Result<std::vector<std::string>> read_path_list(const Call& call,
+                                                UnknownMembers unknown_members = UnknownMembers::ignore);
 
 // Returns the canonical form of `text` (see parse_json_path), if the caller has `permission` on it.
 Result<std::string> authorize_path(const Call& call, std::string_view text, auth::Permission permission);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "node/audit_route.h"
 #include "tape/cartridge_files.h"
 #include "tape/cartridge_reader.h"
 #include "tape/segment_check.h"
@@ -78,9 +79,11 @@ Result<TapeFinding> inspect_cartridge(node::NodeContext& context, const LibraryC
 
 class LibraryAudit {
  public:
-  LibraryAudit(node::NodeContext& context, const LibraryConfig& library) : context_(context), library_(library) {}
+  LibraryAudit(node::NodeContext& context, const LibraryConfig& library, std::stop_token stop)
+      : context_(context), library_(library), stop_(std::move(stop)) {}
 
   Status audit_tape(const TapeInfo& tape, bool is_deep) {
+    FTA_TRY(check_not_cancelled());
     ++report.checked_count;
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context_, library_, tape));
     if (finding.kind != TapeFinding::Kind::consistent) {
@@ -93,6 +96,8 @@ class LibraryAudit {
   AuditReport report;
 
  private:
+  Status check_not_cancelled() const { return node::check_audit_not_cancelled(stop_, report); }
+
   Status audit_content(const TapeInfo& tape) {
     const Result<CartridgeReader> reader = CartridgeReader::open(get_tape_path(library_.directory, tape.name));
     if (!reader ||
@@ -115,9 +120,11 @@ class LibraryAudit {
   Status audit_segment(const CartridgeReader& reader, const TapeInfo& tape, const catalog::Segment& segment) {
     if (segment.is_damaged) return {};
     ++report.checked_count;
-    const Status status = reader.extract_file(segment.position, discard_bytes).and_then([&](const FileHeader& header) {
+    const auto sink = [&](std::string_view) { return check_not_cancelled(); };
+    const Status status = reader.extract_file(segment.position, sink).and_then([&](const FileHeader& header) {
       return check_header(header, segment);
     });
+    FTA_TRY(check_not_cancelled());  // A cancelled read is not a violation.
     if (status) return {};
     const auto current = FTA_TRY(context_.get_catalog().call(catalog::ListSegments{tape.tape_id, segment.position, 1}));
     const bool is_live = !current.empty() && current[0].position == segment.position && !current[0].is_damaged;
@@ -135,6 +142,7 @@ class LibraryAudit {
 
   node::NodeContext& context_;
   const LibraryConfig& library_;
+  const std::stop_token stop_;
 };
 
 }  // namespace
@@ -150,8 +158,9 @@ Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
   });
 }
 
-Result<AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep) {
-  LibraryAudit audit(context, library);
+Result<AuditReport> audit_library(node::NodeContext& context, const LibraryConfig& library, bool is_deep,
+                                  const std::stop_token& stop) {
+  LibraryAudit audit(context, library, stop);
   FTA_TRY(visit_tapes(context.get_catalog(), library,
                       [&](const TapeInfo& tape) { return audit.audit_tape(tape, is_deep); }));
   return std::move(audit.report);

@@ -5,6 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/retry.h"
+#include "common/api.h"
+#include "node/audit_route.h"
 #include "node/poll_interval.h"
 #include "tape/drive_worker.h"
 #include "tape/library_audit.h"
@@ -101,9 +103,9 @@ class RunningTapeServer final : public TapeServer {
       return prometheus::BuildCounter().Name(name).Help(help).Register(context_.metrics);
     };
     if (key == "mount_count") return get_family("fta_tape_mounts_total", "Cartridge loads").Add({});
-    if (key.starts_with("drive_s.")) {
+    if (key.starts_with(kDriveSecondsPrefix)) {
       return get_family("fta_drive_seconds_total", "Drive time by activity")
-          .Add({{"activity", key.substr(key.find('.') + 1)}});
+          .Add({{"activity", key.substr(kDriveSecondsPrefix.size())}});
     }
     return get_family("fta_tape_bytes_total", "Bytes moved by the drives, with framing")
         .Add({{"direction", key == "tape_read_bytes" ? "read" : "write"}});
@@ -149,9 +151,9 @@ Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context
   const auto registration =
       FTA_TRY(catalog::retry_while_unavailable([&] { return context.get_catalog().call(request); }));
   FTA_TRY(catalog::retry_while_unavailable([&] { return scan_library(context, *library); }));
-  context.add_json_route<AuditRequest>(
-      kAuditPath, auth::Permission::internal,
-      [&context, library](const AuditRequest& audit) { return audit_library(context, *library, audit.is_deep); });
+  node::add_audit_route(context, [&context, library](bool is_deep, const std::stop_token& stop) {
+    return audit_library(context, *library, is_deep, stop);
+  });
   return std::make_unique<RunningTapeServer>(context, *library, registration.drive_ids);
 }
 

@@ -104,7 +104,8 @@ def test_scopes_limit_every_listing(shared_cluster):
     for target in ("stat", "list", "usage"):
         def post(**body):
             return shared_cluster.request("POST", f"/api/files/{target}", token=token, json=body).status_code
-        assert (post(path="/private"), post(path="/priv", file_id=file_id), post(path="/priv/\0")) == (403, 404, 400)
+        assert (post(path="/private"), post(path="/priv"), post(path="/priv/\0")) == (403, 404, 400)
+        assert post(path="/priv", file_id=file_id) == (404 if target == "stat" else 400)  # Only stat has that member.
 
 
 def test_put_replaces_only_with_force(shared_cluster, tmp_path):

@@ -379,6 +379,10 @@ def test_bulk_delete_is_atomic_and_limited(shared_cluster, directory):
     check_problem(shared_cluster.post_paths("/api/v1/delete", [paths[0], "/other"], token=token), 403, "paths[1]")
     check_problem(shared_cluster.post_paths("/api/v1/delete", [paths[0], "relative"]), 400, "paths[1]")
     check_problem(shared_cluster.post_paths("/api/v1/delete", paths + [directory]), 413, "100000")
+    dry_run = shared_cluster.request("POST", "/api/v1/delete", json={"paths": paths[:3], "dry_run": True})
+    check_problem(dry_run, 400, 'unknown member "dry_run"')
+    # The Tape REST API ignores unknown members.
+    assert shared_cluster.request("POST", "/api/v1/archiveinfo", json={"paths": paths[:3], "extension": 1}).ok
     paths[-1] = directory
     assert get_json(shared_cluster.post_paths("/api/v1/delete", paths, token=token)) == {
         "deleted_count": 3, "not_found": paths[3:]}

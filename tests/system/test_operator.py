@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, run_fta, wait_until
+from harness import BIN_DIRECTORY, REPOSITORY_DIRECTORY, check_problem, run_fta, wait_until
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 
@@ -135,6 +135,33 @@ def test_audit_of_an_unreachable_node_is_incomplete(cluster, action):
     wait_until(lambda: {"source": "buffer-1", "message": "the node is down"} in get_status(cluster)["alarms"])
 
 
+def test_interrupted_audit_is_cancelled_on_every_node(cluster):
+    paths = [f"/audited/{index}" for index in range(60)]
+    for path in paths:
+        cluster.write_file(path, b"content")
+    cluster.wait_until_archived(paths)
+
+    def list_checked_counts():
+        logs = "".join(map(cluster.read_log, names))
+        return [int(count) for count in re.findall(r"audit is incomplete: cancelled at checked_count=(\d+)", logs)]
+
+    def count_cancelling_nodes():
+        return sum("cancelling /api/internal/audit" in cluster.read_log(name) for name in names)
+
+    names = cluster.get_node_names("buffer") + cluster.get_node_names("tape")
+    part_count = len(cluster.get_node_names("buffer")) + len(cluster.library_directories)
+    with cluster.arm_fault_point("disk.read_error", "pause", node_names=names) as first_read:
+        with subprocess.Popen([BIN_DIRECTORY / "fta", "audit", "--deep", "--dir", cluster.directory]) as audit:
+            try:
+                wait_until(lambda: len(first_read.get_reached_nodes()) >= part_count, description="the first reads")
+            finally:
+                audit.terminate()  # A test run in the background of a shell inherits an ignored SIGINT.
+        wait_until(lambda: count_cancelling_nodes() == part_count, description="the cancellation on each node")
+    wait_until(lambda: len(list_checked_counts()) == part_count, description="the end of each node's audit")
+    assert max(list_checked_counts()) < 10  # A complete audit checks about 40 replicas or 60 segments.
+    cluster.check_audit()
+
+
 def test_drained_node_holds_nothing(cluster):
     def get_states():
         return {node["name"]: node["state"] for node in cluster.run_fta_json("node", "ls")}
@@ -199,6 +226,28 @@ def test_protected_directory_and_delete_log(shared_cluster):
     rows = cluster.run_fta_json("deletes", "/lab/raw/file")
     assert [(row["user"], row["operation"], row["path"]) for row in rows] == [
         ("ada", "delete_directory", "/lab"), ("ada", "replace", "/lab/raw/file")]
+
+
+def test_unknown_member_or_missing_state_changes_nothing(shared_cluster, directory):
+    cluster = shared_cluster
+    cluster.write_file(f"{directory}/file", b"content")
+    cluster.run_fta("protect", directory)
+
+    def check_rejected(function, body, cause):
+        check_problem(cluster.request("POST", f"/api/admin/{function}", json=body), 400, cause)
+
+    for function, selection, member in (
+            ("set_directory_protected", {"path": directory}, "is_protected"),
+            ("set_drives_up", {"selects_all": True}, "is_up"),
+            ("set_tapes_disabled", {"names": ["library-0-000001"]}, "is_disabled"),
+            ("set_nodes_draining", {"names": ["buffer-0"]}, "is_draining")):
+        check_rejected(function, selection | {member[3:]: True}, f'unknown member "{member[3:]}"')
+        check_rejected(function, selection, f'member "{member}" is missing')
+        check_rejected(function, selection | {member: None}, f'member "{member}" is missing')
+    check_rejected("audit", {"deep": True}, 'unknown member "deep"')
+    assert {drive["state"] for drive in cluster.run_fta_json("drive", "ls")} == {"up"}
+    assert directory in cluster.run_fta_json("protect")
+    cluster.run_fta("unprotect", directory)
 
 
 def test_unknown_name_changes_nothing(shared_cluster):
