@@ -1,4 +1,4 @@
-fta_add_module(admin LIBRARIES fta_catalog fta_common fta_node)
+fta_add_module(admin LIBRARIES fta_catalog fta_common fta_http fta_node)
 
 # Compiles the status page's files into the program.
 foreach(name index.html status.css status.js)
