@@ -1,13 +1,12 @@
 // Keeps the catalog's large indexes within about twice their compact size.
 #pragma once
 
-#include <thread>
-
 #include "catalog/catalog.h"
 
 namespace fta::maintenance {
 
-// Rebuilds one index at a time, beside all other work, until the returned thread is destroyed.
-std::jthread start_index_rebuilds(catalog::Catalog& catalog, catalog::Term term);
+// Runs the next statement of an index rebuild, if one is due, beside all other work. Returns after the pause that
+// follows it.
+Status rebuild_next_index(catalog::Catalog& catalog, catalog::Term term, const std::stop_token& stop);
 
 }  // namespace fta::maintenance

@@ -12,6 +12,9 @@ namespace {
 
 using catalog::MaintenanceFunction;
 
+constexpr int kAlarmFailureCount = 5;  // In a row.
+constexpr double kIndexCheckIntervalS = 5;
+
 struct Task {
   MaintenanceFunction function;
   double interval_s;  // Between polls while nothing is due.
@@ -28,17 +31,6 @@ constexpr Task kTasks[] = {
     {MaintenanceFunction::reassign_recalls, 0.5, 200},  {MaintenanceFunction::fail_unloadable_recalls, 2, 200},
     {MaintenanceFunction::purge_removed_nodes, 2, 200}, {MaintenanceFunction::lower_future_times, 2, 1000},
 };
-
-// Repeats `step` while it finds work, and then every `interval_s`.
-std::jthread start_task(const char* name, double interval_s, std::function<Result<catalog::ItemCount>()> step) {
-  return run_periodically(interval_s, [name, step = std::move(step)](const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
-      const Result<catalog::ItemCount> progress = step();
-      if (!progress) return spdlog::warn("maintenance task {} will be repeated: {}", name, progress.error().message);
-      if (progress->item_count == 0) return;
-    }
-  });
-}
 
 Result<catalog::ItemCount> run_step(catalog::Catalog& catalog, const Task& task, catalog::Term term) {
   if (task.function == MaintenanceFunction::purge_deleted) FTA_FAULT_POINT("delete.before_purge");
@@ -59,18 +51,48 @@ Result<catalog::ItemCount> run_step(catalog::Catalog& catalog, const Task& task,
 MaintenanceTasks::MaintenanceTasks(catalog::Membership& membership, const Settings& settings, catalog::Term term) {
   catalog::Catalog& catalog = membership.get_catalog();
   for (const Task& task : kTasks) {
-    threads_.push_back(start_task(get_name(task.function), task.interval_s,
-                                  [&catalog, task, term] { return run_step(catalog, task, term); }));
+    start_task(get_name(task.function), task.interval_s,
+               [&catalog, task, term](const auto&) { return run_step(catalog, task, term); });
   }
   const catalog::ExpireRecords expiry{term, 2000, settings.idempotency_key_lifetime_s,
                                       settings.stage_request_lifetime_s, settings.delete_log_lifetime_s};
-  threads_.push_back(
-      start_task(catalog::ExpireRecords::kFunction, 2, [&catalog, expiry] { return catalog.call(expiry); }));
-  threads_.push_back(start_index_rebuilds(catalog, term));
+  start_task(catalog::ExpireRecords::kFunction, 2, [&catalog, expiry](const auto&) { return catalog.call(expiry); });
+  start_task("rebuild_next_index", kIndexCheckIntervalS, [&catalog, term](const std::stop_token& stop) {
+    return rebuild_next_index(catalog, term, stop).map([] { return catalog::ItemCount{}; });
+  });
 }
 
 MaintenanceTasks::~MaintenanceTasks() {
   for (std::jthread& thread : threads_) thread.request_stop();
+}
+
+std::vector<std::string> MaintenanceTasks::get_alarms() const {
+  const std::lock_guard lock(alarms_mutex_);
+  std::vector<std::string> alarms;
+  alarms.reserve(alarms_.size());
+  for (const auto& entry : alarms_) alarms.push_back(entry.second);
+  return alarms;
+}
+
+void MaintenanceTasks::start_task(const char* name, double interval_s, Step step) {
+  threads_.push_back(run_periodically(interval_s, [this, name, step = std::move(step), index = threads_.size(),
+                                                   failure_count = int64_t{0}](const std::stop_token& stop) mutable {
+    while (!stop.stop_requested()) {
+      const Result<catalog::ItemCount> progress = step(stop);
+      if (!progress) spdlog::warn("maintenance task {} will be repeated: {}", name, progress.error().message);
+      // A fenced task only belongs to a term that is ending.
+      failure_count = progress || progress.error().code == ErrorCode::fenced ? 0 : failure_count + 1;
+      const std::lock_guard lock(alarms_mutex_);
+      if (failure_count < kAlarmFailureCount) {
+        alarms_.erase(index);
+      } else {
+        const std::string& message = progress.error().message;
+        alarms_[index] =
+            fmt::format("maintenance task {} keeps failing: {}", name, message.substr(0, message.find('\n')));
+      }
+      if (!progress || progress->item_count == 0) return;
+    }
+  }));
 }
 
 }  // namespace fta::maintenance

@@ -1,6 +1,8 @@
 // The background work that runs in the leader's process.
 #pragma once
 
+#include <map>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -15,7 +17,17 @@ class MaintenanceTasks {
   MaintenanceTasks(catalog::Membership& membership, const Settings& settings, catalog::Term term);
   ~MaintenanceTasks();
 
+  // Thread-safe. Returns one alarm for each task that keeps failing.
+  std::vector<std::string> get_alarms() const;
+
  private:
+  using Step = std::function<Result<catalog::ItemCount>(const std::stop_token&)>;
+
+  // Repeats `step` while it finds work, and then every `interval_s`.
+  void start_task(const char* name, double interval_s, Step step);
+
+  mutable std::mutex alarms_mutex_;
+  std::map<size_t, std::string> alarms_;  // By the task's index in threads_.
   std::vector<std::jthread> threads_;
 };
 

@@ -28,8 +28,10 @@ Leader::Leader(catalog::Membership& membership, const Settings& settings, catalo
       })) {}
 
 std::vector<std::string> Leader::get_alarms() const {
+  std::vector<std::string> alarms = maintenance_tasks_.get_alarms();
   const std::lock_guard lock(alarms_mutex_);
-  return alarms_;
+  alarms.insert(alarms.end(), alarms_.begin(), alarms_.end());
+  return alarms;
 }
 
 Status Leader::run_tick() {

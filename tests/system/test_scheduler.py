@@ -126,3 +126,13 @@ def test_leader_rebuilds_a_sparse_index(cluster):
     wait_until(lambda: get_index_bytes() < sparse_bytes / 5)
     check_archiving(cluster, "/1000000/file")
     cluster.check_audit()
+
+
+def test_maintenance_task_that_keeps_failing_raises_an_alarm(cluster):
+    def has_alarm():
+        alarms = cluster.run_fta_json("status", check=False)["alarms"]
+        return any("maintenance task expire_pins keeps failing" in alarm["message"] for alarm in alarms)
+    cluster.query_catalog("ALTER FUNCTION fta.expire_pins RENAME TO renamed_function")
+    wait_until(has_alarm, description="the alarm")
+    cluster.query_catalog("ALTER FUNCTION fta.renamed_function RENAME TO expire_pins")
+    wait_until(lambda: not has_alarm(), description="the end of the alarm")
