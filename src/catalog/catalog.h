@@ -19,6 +19,13 @@ struct CatalogPosition {
   FTA_FIELDS(CatalogPosition, transaction_id, heartbeat_count)
 };
 
+// What a client changes in the catalog's schema.
+enum class SchemaUpdate {
+  none,
+  create,   // Only if the catalog has no schema.
+  replace,  // Also applies missing migrations and installs this program's functions, before its first call.
+};
+
 struct CatalogOptions {
   std::string node_name;  // Empty for a tool.
   CatalogPosition seen_position;
@@ -26,9 +33,10 @@ struct CatalogOptions {
   // `halted`.
   std::function<void(const Error&)> on_halt;
   bool waits_for_backup = true;  // False only for a backup node's check before it streams.
+  SchemaUpdate schema_update = SchemaUpdate::none;
 };
 
-// Thread-safe. Connects on demand, follows the primary, and applies missing migrations.
+// Thread-safe. Connects on demand, and follows the primary.
 class Catalog {
  public:
   explicit Catalog(const ClusterConfig& config, CatalogOptions options = {});

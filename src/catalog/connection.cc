@@ -59,6 +59,12 @@ std::map<std::string, std::string> make_connection_parameters(const Settings& se
           {"tcp_user_timeout", "15000"}};
 }
 
+std::map<std::string, std::string> make_client_parameters(const ClusterConfig& config, const NodeConfig& member) {
+  auto parameters = make_connection_parameters(config.settings, member);
+  parameters.insert({{"dbname", "fta"}, {"user", "fta"}, {"password", config.catalog_password}});
+  return parameters;
+}
+
 Result<std::unique_ptr<Connection>> Connection::open(const std::map<std::string, std::string>& parameters,
                                                      const AbandonCheck& should_abandon) {
   std::vector<const char*> keywords;

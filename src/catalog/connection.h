@@ -25,6 +25,9 @@ std::string format_connection_string(const std::map<std::string, std::string>& p
 // Returns libpq's keywords for the address of `member` and the transport to it, without credentials.
 std::map<std::string, std::string> make_connection_parameters(const Settings& settings, const NodeConfig& member);
 
+// Adds the database and the credentials of the user `fta`.
+std::map<std::string, std::string> make_client_parameters(const ClusterConfig& config, const NodeConfig& member);
+
 // Not thread-safe.
 class Connection {
  public:

@@ -62,7 +62,8 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   self->node_name_ = node.name;
   self->state_path_ = directory / "node.json";
   const CatalogPosition position = FTA_TRY(read_position(self->state_path_, config, node));
-  self->catalog_ = std::make_unique<Catalog>(config, CatalogOptions{node.name, position, exit_with_alarm});
+  self->catalog_ = std::make_unique<Catalog>(
+      config, CatalogOptions{node.name, position, exit_with_alarm, true, SchemaUpdate::replace});
 
   const RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain,
                              generate_random_id()};
@@ -95,7 +96,8 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
 
 Status Membership::check_catalog(const ClusterConfig& config, const NodeConfig& node, double timeout_s) {
   const auto position = FTA_TRY(read_position(std::filesystem::path(node.data_directory) / "node.json", config, node));
-  FTA_TRY(Catalog(config, {node.name, position, exit_with_alarm, false}).call(ListNodes{}, timeout_s));
+  Catalog catalog(config, {node.name, position, exit_with_alarm, false, SchemaUpdate::create});
+  FTA_TRY(catalog.call(ListNodes{}, timeout_s));
   return {};
 }
 

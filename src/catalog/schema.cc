@@ -28,6 +28,8 @@ BEGIN
   SELECT * INTO installed FROM schema_version;
   -- Otherwise all writes would queue behind the next statement until an index rebuild ends.
   PERFORM pg_cancel_backend(pid) FROM pg_stat_progress_create_index;
+  -- They also queue behind its wait for a long reader, even after the client has left. The caller repeats the script.
+  SET LOCAL lock_timeout = '1s';
   DROP SCHEMA IF EXISTS fta CASCADE;
   {migrations}
   CREATE SCHEMA fta;
@@ -39,7 +41,8 @@ END $script$)";
 
 }  // namespace
 
-Status migrate_schema(Connection& connection, const ClusterConfig& config, const AbandonCheck& should_abandon) {
+Status migrate_schema(Connection& connection, const ClusterConfig& config, bool can_replace,
+                      const AbandonCheck& should_abandon) {
   if (config.cluster_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
     return make_error(ErrorCode::invalid_argument, "cluster_id \"{}\" is not hexadecimal", config.cluster_id);
   }
@@ -54,7 +57,7 @@ Status migrate_schema(Connection& connection, const ClusterConfig& config, const
   const std::string script = fmt::format(
       kScript, fmt::arg("migrations", migrations), fmt::arg("functions", functions),
       fmt::arg("is_current", fmt::format("migration_count > {} OR (migration_count, functions_crc32c) = ({}, {})",
-                                         migration_count, migration_count, functions_crc32c)),
+                                         can_replace ? migration_count : 0, migration_count, functions_crc32c)),
       fmt::arg("cluster_id", config.cluster_id), fmt::arg("tape_copies", config.settings.tape_copies),
       fmt::arg("migration_count", migration_count), fmt::arg("functions_crc32c", functions_crc32c));
   FTA_TRY(connection.execute_sql(script, {}, should_abandon));

@@ -7,7 +7,9 @@
 namespace fta::catalog {
 
 // Applies the missing numbered migrations, installs this program's functions if they differ from the catalog's, and
-// initializes a new cluster, in one transaction. Leaves a schema with a newer version as it is.
-Status migrate_schema(Connection& connection, const ClusterConfig& config, const AbandonCheck& should_abandon);
+// initializes a new cluster, in one transaction. Leaves a schema with a newer version as it is, and without
+// `can_replace` any existing schema.
+Status migrate_schema(Connection& connection, const ClusterConfig& config, bool can_replace,
+                      const AbandonCheck& should_abandon);
 
 }  // namespace fta::catalog

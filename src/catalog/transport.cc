@@ -40,11 +40,8 @@ Transport::Transport(const ClusterConfig& config, CatalogOptions options)
       search_limiter_(std::ssize(config.nodes), config.settings.lease_timeout_s) {
   for (const NodeConfig& node : config.nodes) {
     if (node.role != Role::catalog) continue;
-    members_.push_back(make_connection_parameters(config.settings, node));
-    members_.back().insert({{"dbname", "fta"},
-                            {"user", "fta"},
-                            {"password", config.catalog_password},
-                            {"application_name", "fta:" + options_.node_name},
+    members_.push_back(make_client_parameters(config, node));
+    members_.back().insert({{"application_name", "fta:" + options_.node_name},
                             // A cancelled commit differs from a replicated one only by its warning (R1).
                             {"options", "-c client_min_messages=warning"},
                             {"target_session_attrs", "primary"}});
@@ -201,9 +198,9 @@ Result<Transport::PooledConnection> Transport::open_connection(double deadline_s
 
 // The check is itself a replicated commit, so a deposed primary can neither pass it nor halt the cluster (R1, R7).
 Status Transport::check_member(Connection& connection, double deadline_s, size_t member_index) {
-  if (!is_migrated_) {
+  if (!is_migrated_ && options_.schema_update == SchemaUpdate::replace) {
     const size_t first_primary_index = primary_index_;
-    FTA_TRY(migrate_schema(connection, config_, [&] {
+    FTA_TRY(migrate_schema(connection, config_, true, [&] {
       return is_shut_down_ || get_monotonic_s() > deadline_s ||
              (primary_index_ != first_primary_index && primary_index_ != member_index);
     }));
@@ -211,9 +208,17 @@ Status Transport::check_member(Connection& connection, double deadline_s, size_t
   const json::array requests{json::object{
       {"cluster_id", config_.cluster_id}, {"node_name", options_.node_name}, {"position", to_json(get_position())}}};
   deadline_s = std::min(deadline_s, get_monotonic_s() + probe_timeout_s_);
-  json::array responses = FTA_TRY(execute_batch(connection, "check_catalog", json::serialize(requests), true,
-                                                [&] { return is_shut_down_ || get_monotonic_s() > deadline_s; }));
-  FTA_TRY(unwrap_response(std::move(responses.front())));
+  const AbandonCheck should_abandon = [&] { return is_shut_down_ || get_monotonic_s() > deadline_s; };
+  const auto run_check = [&] {
+    return execute_batch(connection, "check_catalog", json::serialize(requests), true, should_abandon);
+  };
+  Result<json::array> responses = run_check();
+  if (!responses && responses.error().code == ErrorCode::internal && options_.schema_update != SchemaUpdate::none) {
+    // A catalog that has lost all its disks needs the schema to record the halt.
+    FTA_TRY(migrate_schema(connection, config_, false, should_abandon));
+    responses = run_check();
+  }
+  FTA_TRY(unwrap_response(std::move(FTA_TRY(std::move(responses)).front())));
   is_migrated_ = true;
   return {};
 }

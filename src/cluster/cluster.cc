@@ -60,7 +60,10 @@ Result<ClusterStatus> get_cluster_status(const std::filesystem::path& directory)
       Members(host.get_config(), FTA_TRY(read_secrets(host.get_config().secrets_directory))).get_states();
   const bool has_primary =
       std::any_of(states.begin(), states.end(), [](const auto& entry) { return entry.second.is_primary; });
-  const std::string scheduler_name = has_primary ? find_scheduler_leader(host.get_config()) : "";
+  // Before the first ftad has started, the catalog has no schema.
+  const bool has_scheduler = std::ranges::any_of(
+      host.get_status().nodes, [](const NodeStatus& node) { return node.role == Role::scheduler && node.pid != 0; });
+  const std::string scheduler_name = has_primary && has_scheduler ? find_scheduler_leader(host.get_config()) : "";
   for (NodeStatus& node : host.get_status().nodes) {
     const auto state = states.find(node.name);
     node.is_leader = state == states.end() ? node.pid != 0 && node.name == scheduler_name : state->second.is_primary;
