@@ -131,6 +131,13 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | An issuer with `base_path` in place of `base_directory` gets all of `/`. `set_directory_protected` with `"protected": true` removes the protection. A bulk delete with `"dry_run": true` deletes | Unknown JSON members were ignored, and the setters' booleans defaulted to false | The issuers file, the admin API, `/api/files/` and bulk delete reject unknown members. The setters require their boolean | `RejectsAnUnknownMemberInTheIssuersFile`, `test_unknown_member_or_missing_state_changes_nothing`, `test_bulk_delete_is_atomic_and_limited` |
 | The control-plane benchmark misses transient wrong bytes | After an Adler-32 mismatch the client starts again at offset 0, and the sink overwrote the first attempt | The sink compares each part | `ReportsWrongBytesThatARetryWouldReplace` |
 | An interrupted `fta audit --deep` still reads every disk and tape, and each repeat adds a scan | No handler noticed the closed connection, because none writes before its end | The gateway and the nodes poll the connection, and the scans check for cancellation after each block. The catalog's query still runs to its end | `test_interrupted_audit_is_cancelled_on_every_node` |
+| A primary that is paused during a backup node's first base backup stops all commits indefinitely | `pg_basebackup` ran with no timeout on the thread that follows the primary | It runs in the background, and a change of primary kills it. Commits still wait for the first base backup, because its WAL alone restores nothing | `test_first_base_backup_moves_from_a_paused_primary_to_the_next` |
+| A PUT is acknowledged with no backup node, if a member's host is named `fta-backup` | The member's slot has the backup nodes' prefix | `up` rejects that name, and two names with the same slot | `RejectsAmbiguousReplicationSlots` |
+| `fta cluster status` and `up` of another version migrate the catalog, and so does a running backup node after a failover | Every client installed its own schema | Only a starting node does. A running one creates a missing schema, to record the halt | `test_only_a_starting_node_replaces_the_functions`, `test_running_node_halts_an_empty_catalog` |
+| A starting node of another version blocks all writes for as long as any reader of `files` | `DROP SCHEMA` waited for its lock with no timeout, even after its client had left | `lock_timeout` of 1 s, and a retry | `test_replacement_of_the_functions_behind_a_reader_lets_writes_pass` |
+| `up --wait` succeeds with a member or backup node down, and the next step of a rolling restart stops commits | It ignored the timeout of the standbys, and never checked the backup nodes | It waits for both, and on a timeout fails without stopping a node | `test_wait_fails_while_a_redundant_node_is_down` |
+| No member starts after `max_worker_processes` is raised and lowered again | Each starts as a standby, and only `max_connections` was raised to the control file's value | All five recorded limits are | `test_catalog_starts_after_its_limits_are_lowered` |
+| A maintenance task that always fails appears only in the leader's log | The error was logged and dropped | An alarm after five failures in a row | `test_maintenance_task_that_keeps_failing_raises_an_alarm` |
 
 ## The systemd units
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <boost/algorithm/string.hpp>
 #include <csignal>
 
 #include "catalog/membership.h"
@@ -39,7 +38,11 @@ class BackupNode {
     if (primary == nullptr) return make_error(ErrorCode::unavailable, "the catalog has no primary");
     if (std::exchange(primary_, primary) != primary) {
       FTA_TRY(kill_processes({get_own_tag()}));
-      failure_count_ = stream_pid_ = 0;
+      failure_count_ = stream_pid_ = first_base_pid_ = 0;
+    }
+    if (first_base_pid_ != 0) {
+      if (is_child_running(first_base_pid_)) return {};
+      FTA_TRY(finish_chain());
     }
     if (stream_pid_ == 0 || !is_child_running(stream_pid_)) return start_stream();
     if (get_monotonic_s() > stream_started_at_s_ + kStableStreamS) failure_count_ = 0;
@@ -65,9 +68,9 @@ class BackupNode {
     if (std::exchange(stream_pid_, 0) != 0) ++failure_count_;
     // R7: a new or older catalog must not get into the backup.
     FTA_TRY(catalog::Membership::check_catalog(config_, node_, kCatalogTimeoutS));
-    if (list_chains(node_.data_directory).empty() || failure_count_ >= kMaxStreamFailureCount) FTA_TRY(create_chain());
+    if (list_chains(node_.data_directory).empty() || failure_count_ >= kMaxStreamFailureCount) return start_chain();
     chain_ = list_chains(node_.data_directory).back();
-    const std::string slot_name = get_backup_slot_name(node_);
+    const std::string slot_name = get_slot_name(node_);
     const std::string sql = fmt::format(
         "SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_name = '{0}';"
         "SELECT pg_create_physical_replication_slot('{0}') WHERE '{0}' NOT IN (SELECT slot_name FROM "
@@ -82,20 +85,27 @@ class BackupNode {
     return {};
   }
 
-  // Earlier chains stay until an operator deletes them.
-  Status create_chain() {
+  // Does not wait for the base backup, which never ends if the primary is paused. Earlier chains stay until an operator
+  // deletes them.
+  Status start_chain() {
     FTA_TRY(kill_processes({get_own_tag()}));
-    const fs::path chain = prepare_next_entry(node_.data_directory, "chain-", list_chains(node_.data_directory));
-    spdlog::info("starting {} with a base backup of {}", chain.string(), primary_->name);
-    FTA_TRY(create_synced_directories(chain / "wal.new"));
-    const fs::path base = prepare_next_entry(chain, "base-", {});
-    FTA_TRY(run_child(make_base_command(base)));
+    chain_ = prepare_next_entry(node_.data_directory, "chain-", list_chains(node_.data_directory));
+    spdlog::info("starting {} with a base backup of {}", chain_.string(), primary_->name);
+    FTA_TRY(create_synced_directories(chain_ / "wal.new"));
+    first_base_pid_ = FTA_TRY(start_child(make_base_command(prepare_next_entry(chain_, "base-", {}))));
+    return {};
+  }
+
+  Status finish_chain() {
+    first_base_pid_ = 0;
+    const PathList bases = list_bases(chain_);
+    if (bases.empty()) return make_error(ErrorCode::unavailable, "the base backup for {} has failed", chain_.string());
     // pg_receivewal starts with the last partial segment that it finds.
-    const fs::path segment = list_segments(base).back();
-    FTA_TRY(replace_file(chain / "wal.new" / (segment.filename().string() + ".partial"), FTA_TRY(read_file(segment))));
-    FTA_TRY(rename_file(chain / "wal.new", chain / "wal"));
+    const fs::path segment = list_segments(bases.front()).back();
+    FTA_TRY(replace_file(chain_ / "wal.new" / (segment.filename().string() + ".partial"), FTA_TRY(read_file(segment))));
+    FTA_TRY(rename_file(chain_ / "wal.new", chain_ / "wal"));
     failure_count_ = 0;
-    return sync_directory(chain);
+    return sync_directory(chain_);
   }
 
   Status renew_base() {
@@ -128,6 +138,7 @@ class BackupNode {
   const NodeConfig* primary_ = nullptr;
   fs::path chain_;
   pid_t stream_pid_ = 0;
+  pid_t first_base_pid_ = 0;  // Not 0 while chain_ is incomplete.
   pid_t base_pid_ = 0;
   double stream_started_at_s_ = 0;
   double base_started_at_s_ = 0;
@@ -135,12 +146,6 @@ class BackupNode {
 };
 
 }  // namespace
-
-std::string get_backup_slot_name(const NodeConfig& node) {
-  std::string name = "fta_backup_" + node.name;
-  std::replace_if(name.begin(), name.end(), boost::is_any_of("-."), '_');
-  return name;
-}
 
 Status run_backup_node(const fs::path& config_path, const std::string& name) {
   const ClusterConfig config = FTA_TRY(load_cluster_config(config_path));

@@ -5,9 +5,6 @@
 
 namespace fta::cluster {
 
-// The function wait_for_backup recognizes the slots by their prefix.
-std::string get_backup_slot_name(const NodeConfig& node);
-
 // Runs in the foreground, and returns only on failure.
 Status run_backup_node(const std::filesystem::path& config_path, const std::string& name);
 

@@ -16,8 +16,10 @@ struct UpOptions {
   std::vector<std::string> assignments;  // KEY=VALUE; they override config_file.
   std::filesystem::path inventory_file;  // With host_name, replaces `directory`.
   std::string host_name;
-  bool waits_for_other_hosts = false;  // Otherwise a host of an inventory is up once its processes run.
-  bool is_catalog_only = false;        // Starts no ftad. A later call without it starts the other nodes.
+  // Waits for every node, including the standbys and backup nodes. Otherwise a host of an inventory is up once its
+  // processes run.
+  bool waits_for_other_hosts = false;
+  bool is_catalog_only = false;  // Starts no ftad. A later call without it starts the other nodes.
 };
 
 struct NodeStatus {
@@ -43,7 +45,8 @@ struct ClusterStatus {
   FTA_FIELDS(ClusterStatus, endpoints, admin_token, tls_ca_file, library_directories, nodes)
 };
 
-// Starts the nodes that are down, and returns when a write would succeed. A failure stops what this call started.
+// Starts the nodes that are down, and returns when a write would succeed. A failure stops what this call started,
+// except for a timeout with waits_for_other_hosts.
 Result<ClusterStatus> start_cluster(const UpOptions& options);
 
 // Returns when no process of the cluster is left. Keeps the data.

@@ -50,7 +50,7 @@ void add_up_options(CLI::App& command, Arguments& arguments) {
   location->require_option(1);
   CLI::Option* host = command.add_option("--host", arguments.host_name, "The inventory's name of this machine");
   inventory->needs(host->needs(inventory));
-  command.add_flag("--wait", arguments.waits_for_other_hosts, "With --inventory: wait until all machines are ready");
+  command.add_flag("--wait", arguments.waits_for_other_hosts, "Wait until every node of every machine is ready");
   command.add_option("--config", arguments.config_file, "TOML file of settings");
   command.add_option("--set", arguments.assignments, "Override a setting")->type_name("KEY=VALUE");
   command.add_flag("--catalog-only", arguments.is_catalog_only, "Start only the catalog members");
@@ -75,12 +75,12 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
   };
 
   add_up_options(*add_command("up", "Start the nodes that are down, and wait until a write would succeed",
-                              [](Arguments& given) { return print_status(start_cluster(given), given.is_json); }),
+                              [](Arguments& options) { return print_status(start_cluster(options), options.is_json); }),
                  *arguments);
   add_directory_option(add_command("down", "Stop all nodes, and keep their data",
-                                   [](Arguments& given) { return stop_cluster(given.directory); }));
-  add_directory_option(add_command("status", "List the nodes", [](Arguments& given) {
-    return print_status(get_cluster_status(given.directory), given.is_json);
+                                   [](Arguments& options) { return stop_cluster(options.directory); }));
+  add_directory_option(add_command("status", "List the nodes", [](Arguments& options) {
+    return print_status(get_cluster_status(options.directory), options.is_json);
   }))->add_flag("--json", arguments->is_json, "Print JSON");
 
   using NodeCommand = std::tuple<const char*, const char*, decltype(&kill_node)>;
@@ -91,34 +91,37 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
            {"resume", "Resume a paused node", resume_node},
            {"force-promotion", "Let a catalog member lead without the absent members; can lose acknowledged writes",
             force_promotion}}) {
-    const auto run = [command](Arguments& given) { return std::get<2>(command)(given.directory, given.node_name); };
+    const auto run = [command](Arguments& options) {
+      return std::get<2>(command)(options.directory, options.node_name);
+    };
     add_directory_option(add_command(std::get<0>(command), std::get<1>(command), run))
         ->add_option("NAME", arguments->node_name, "Node name")
         ->required();
   }
 
   add_command("create-secrets", "Create the secrets that the machines of an inventory share",
-              [](Arguments& given) { return create_secrets(given.directory); })
+              [](Arguments& options) { return create_secrets(options.directory); })
       ->add_option("DIRECTORY", arguments->directory, "The inventory's secrets_directory")
       ->required();
-  CLI::App* restore = add_directory_option(add_command(
-      "restore-catalog", "Fill an empty catalog member from a backup",
-      [](Arguments& given) { return restore_catalog(given.directory, given.node_name, given.backup_directory); }));
+  CLI::App* restore = add_directory_option(
+      add_command("restore-catalog", "Fill an empty catalog member from a backup", [](Arguments& options) {
+        return restore_catalog(options.directory, options.node_name, options.backup_directory);
+      }));
   restore->add_option("NAME", arguments->node_name, "A catalog member of this machine that is down")->required();
   restore->add_option("--from", arguments->backup_directory, "A backup node's data directory, or one of its chains")
       ->required();
   CLI::App* halt =
       add_directory_option(add_command("clear-halt", "Let the nodes start again after a halt",
-                                       [](Arguments& given) { return clear_halt(given.directory, given.halt); }));
+                                       [](Arguments& options) { return clear_halt(options.directory, options.halt); }));
   halt->add_flag("--accept-older-catalog", arguments->halt.accepts_older_catalog,
-                 "Discard the commits that the catalog lacks; sets aside and lists this machine's unrecorded data");
+                 "Discard the commits that the catalog lacks; quarantines and lists this machine's unrecorded data");
   halt->add_flag("--dry-run", arguments->halt.is_dry_run, "Only print what would change");
 
   for (const NodeCommand& command : std::initializer_list<NodeCommand>{
            {"run-catalog-member", "Run one catalog member in the foreground", run_catalog_member},
            {"run-backup-node", "Run one backup node in the foreground", run_backup_node}}) {
-    CLI::App* foreground = add_command(std::get<0>(command), std::get<1>(command), [command](Arguments& given) {
-      return std::get<2>(command)(given.config_file, given.node_name);
+    CLI::App* foreground = add_command(std::get<0>(command), std::get<1>(command), [command](Arguments& options) {
+      return std::get<2>(command)(options.config_file, options.node_name);
     });
     foreground->add_option("--config", arguments->config_file, "The ftad.json that `up` wrote")->required();
     foreground->add_option("--node", arguments->node_name, "Node name")->required();

@@ -10,7 +10,7 @@ namespace fta::cluster {
 namespace {
 
 constexpr double kPollIntervalS = 0.03;
-constexpr double kFoundingDelayS = 2;  // How long a majority waits for the remaining supervisor.
+constexpr double kBootstrapDelayS = 2;  // How long a majority waits for the remaining supervisor.
 constexpr double kReadyTimeoutS = 15;
 constexpr double kLostMajorityTimeoutS = 3;
 constexpr double kQuorumTimeoutS = 30;
@@ -63,7 +63,7 @@ Status EtcdMember::start(const std::stop_token& stop) {
       majority_since_s = get_monotonic_s();
     } else if (waiting_nonces.begin()->first == node_.name &&
                (waiting_nonces.size() == members_.get_nodes().size() ||
-                get_monotonic_s() > majority_since_s + kFoundingDelayS)) {
+                get_monotonic_s() > majority_since_s + kBootstrapDelayS)) {
       return bootstrap_cluster(nonce, waiting_nonces);
     }
   } while (sleep_for(kPollIntervalS, stop));
@@ -74,8 +74,8 @@ Status EtcdMember::bootstrap_cluster(const std::string& token,
                                      const std::map<std::string, std::string>& initial_members) {
   std::vector<std::string> names;
   names.reserve(initial_members.size());
-  for (const auto& founder : initial_members) names.push_back(founder.first);
-  spdlog::info("founding an etcd cluster with {}", fmt::join(names, ", "));
+  for (const auto& member : initial_members) names.push_back(member.first);
+  spdlog::info("bootstrapping an etcd cluster with {}", fmt::join(names, ", "));
   FTA_TRY(start_process(token, names, true));
   const std::lock_guard lock(mutex_);
   state_.initial_members = initial_members;

@@ -29,9 +29,8 @@ Result<std::unique_ptr<catalog::Connection>> connect_to_primary(const ClusterCon
   const Members members(config, FTA_TRY(read_secrets(config.secrets_directory)));
   for (const auto& [name, state] : members.get_states()) {
     if (!state.is_primary) continue;
-    auto parameters = catalog::make_connection_parameters(config.settings, *members.find_node(name));
-    parameters.insert({{"dbname", "fta"}, {"user", "fta"}, {"password", config.catalog_password}});
-    return catalog::Connection::open(parameters, catalog::make_deadline_check(kQueryTimeoutS));
+    return catalog::Connection::open(catalog::make_client_parameters(config, *members.find_node(name)),
+                                     catalog::make_deadline_check(kQueryTimeoutS));
   }
   return make_error(ErrorCode::unavailable, "the catalog has no primary; run `fta cluster up --catalog-only` first");
 }
@@ -47,17 +46,17 @@ class Acceptance {
   Acceptance(Host& host, catalog::Connection& connection, bool is_dry_run)
       : host_(host), connection_(connection), is_dry_run_(is_dry_run) {}
 
-  Status set_aside_unrecorded_data() {
+  Status quarantine_unrecorded_data() {
     int64_t seen_incarnation = 0;
     for (const NodeStatus& node : host_.get_status().nodes) {
-      if (node.role == Role::buffer) FTA_TRY(set_aside_replicas(node));
+      if (node.role == Role::buffer) FTA_TRY(quarantine_replicas(node));
       if (!fs::exists(get_state_path(node))) continue;
       const json::value state = FTA_TRY(parse_json(FTA_TRY(read_file(get_state_path(node)))));
       if (const auto* incarnation = state.as_object().if_contains("incarnation")) {
         seen_incarnation = std::max(seen_incarnation, incarnation->as_int64());
       }
     }
-    for (const std::string& library : host_.get_status().library_directories) FTA_TRY(set_aside_tapes(library));
+    for (const std::string& library : host_.get_status().library_directories) FTA_TRY(quarantine_tapes(library));
     if (is_dry_run_) return {};
     FTA_TRY(run_query(connection_, fmt::format("SELECT setval('incarnations_incarnation_seq', "
                                                "greatest(nextval('incarnations_incarnation_seq'), {0}) + {1}),"
@@ -72,7 +71,8 @@ class Acceptance {
  private:
   static fs::path get_state_path(const NodeStatus& node) { return fs::path(node.data_directory) / "node.json"; }
 
-  Status set_aside(const fs::path& path, const fs::path& root, bool keeps_original, std::string_view reason) const {
+  Status quarantine_file(const fs::path& path, const fs::path& root, bool keeps_original,
+                         std::string_view reason) const {
     const fs::path directory = root / "unrecorded" / run_id_;
     fmt::print("{} {} to {}: {}\n", keeps_original ? "copy" : "move", path.string(), directory.string(), reason);
     if (is_dry_run_) return {};
@@ -86,7 +86,7 @@ class Acceptance {
     return sync_directory(directory);
   }
 
-  Status set_aside_replicas(const NodeStatus& node) {
+  Status quarantine_replicas(const NodeStatus& node) {
     if (!fs::exists(fs::path(node.data_directory) / "replicas")) return {};
     const buffer::ReplicaStore store(node.data_directory, host_.get_config().cluster_id);
     for (int shard_index = 0; shard_index < buffer::ReplicaStore::kShardCount; ++shard_index) {
@@ -99,13 +99,14 @@ class Acceptance {
           "WHERE NOT EXISTS (SELECT FROM replicas WHERE file_id = stored.file_id AND replica_id = stored.replica_id)",
           {format_json(keys).c_str()}));
       for (const catalog::ReplicaKey& key : FTA_TRY(parse_json<std::vector<catalog::ReplicaKey>>(unrecorded))) {
-        FTA_TRY(set_aside(store.get_path(key), node.data_directory, false, "the catalog does not record this replica"));
+        FTA_TRY(quarantine_file(store.get_path(key), node.data_directory, false,
+                                "the catalog does not record this replica"));
       }
     }
     return {};
   }
 
-  Status set_aside_tapes(const fs::path& library) {
+  Status quarantine_tapes(const fs::path& library) {
     for (const fs::path& path : std::vector(fs::directory_iterator(library), {})) {
       if (path.extension() != ".tape" || fs::file_size(path) == 0) continue;
       const std::string row =
@@ -116,11 +117,11 @@ class Acceptance {
       tape::CartridgeState state = FTA_TRY(tape::read_cartridge_state(memory_file));
       if (record.end_position == 0 || (state.memory && (state.memory->label.tape_id != record.tape_id ||
                                                         state.memory->label.generation > record.generation))) {
-        FTA_TRY(set_aside(path, library, false, "the catalog does not record its label"));
+        FTA_TRY(quarantine_file(path, library, false, "the catalog does not record its label"));
         state = {};
       } else if (std::cmp_greater(fs::file_size(path), record.end_position)) {
-        FTA_TRY(
-            set_aside(path, library, true, fmt::format("the catalog records its first {} bytes", record.end_position)));
+        FTA_TRY(quarantine_file(path, library, true,
+                                fmt::format("the catalog records its first {} bytes", record.end_position)));
       }
       if (is_dry_run_) continue;
       if (state.memory) state.memory->end_position = std::min(state.memory->end_position, record.end_position);
@@ -148,7 +149,7 @@ Status clear_halt(const fs::path& directory, const ClearHaltOptions& options) {
   const auto connection = FTA_TRY(connect_to_primary(host.get_config()));
   fmt::print("Halt reason: {}\n", FTA_TRY(run_query(*connection, "SELECT coalesce(halt_reason, 'none') FROM cluster")));
   if (options.accepts_older_catalog)
-    FTA_TRY(Acceptance(host, *connection, options.is_dry_run).set_aside_unrecorded_data());
+    FTA_TRY(Acceptance(host, *connection, options.is_dry_run).quarantine_unrecorded_data());
   if (!options.is_dry_run) FTA_TRY(run_query(*connection, "UPDATE cluster SET halt_reason = NULL"));
   return {};
 }

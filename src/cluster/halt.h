@@ -12,7 +12,7 @@ struct ClearHaltOptions {
   bool is_dry_run = false;
 };
 
-// Needs a catalog primary, and this machine's other nodes down. Prints each file that it sets aside; deletes no data.
+// Needs a catalog primary, and this machine's other nodes down. Prints each file that it quarantines; deletes no data.
 // Can be repeated after an interruption.
 Status clear_halt(const std::filesystem::path& directory, const ClearHaltOptions& options);
 

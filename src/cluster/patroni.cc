@@ -1,6 +1,5 @@
 #include "cluster/patroni.h"
 
-#include "cluster/backup.h"
 #include "cluster/etcd_client.h"
 #include "cluster/postgresql.h"
 #include "cluster/process.h"
@@ -103,7 +102,7 @@ std::string make_dynamic_configuration(const Members& members) {
   const bool has_standby = members.get_nodes().size() > 1;
   json::array backup_slots;
   for (const NodeConfig& node : members.get_backup_nodes())
-    backup_slots.push_back({{"name", get_backup_slot_name(node)}, {"type", "physical"}});
+    backup_slots.push_back({{"name", get_slot_name(node)}, {"type", "physical"}});
   return json::serialize(json::object{
       {"ttl", ttl_s},
       {"ignore_slots", backup_slots},

@@ -20,6 +20,14 @@ constexpr double kOpenTimeoutS = 5;
 constexpr double kShutdownTimeoutS = 5;
 constexpr int kToolConnectionCount = 64;
 
+// A standby refuses a lower limit than the one under which its WAL was written. The labels are pg_controldata's.
+constexpr std::pair<const char*, const char*> kRecordedLimitLabels[] = {
+    {"max_connections", "max_connections setting"},
+    {"max_locks_per_transaction", "max_locks_per_xact setting"},
+    {"max_prepared_transactions", "max_prepared_xacts setting"},
+    {"max_wal_senders", "max_wal_senders setting"},
+    {"max_worker_processes", "max_worker_processes setting"}};
+
 struct WalQueryRow : WalState {
   std::string upstream_parameters;
   FTA_FIELDS(WalQueryRow, is_primary, lsn, received_lsn, is_replay_idle, upstream_parameters)
@@ -37,6 +45,12 @@ constexpr const char* kWalQuery = R"sql(
     'lsn', CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'))sql";
 
 std::string format_megabytes(int64_t byte_count) { return fmt::format("{}MB", byte_count >> 20); }
+
+// For postgresql.conf.
+std::string format_parameter_line(std::string_view name, const std::string& value) {
+  return fmt::format("{} = '{}'\n", name,
+                     boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "''"));
+}
 
 }  // namespace
 
@@ -77,6 +91,7 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       // While nothing commits, abandoned backends use up all other connections.
       {"superuser_reserved_connections", "16"},
       {"max_wal_senders", "24"},
+      {"max_worker_processes", "8"},
       {"wal_level", "replica"},
       {"wal_log_hints", "on"},
       {"wal_compression", "lz4"},
@@ -142,11 +157,9 @@ Status Postgresql::create_replication_slots() const {
   const auto connection = FTA_TRY(connect_as_superuser(members_, node_));
   for (const NodeConfig& member : members_.get_nodes()) {
     if (member.name == node_.name) continue;
-    // Patroni's slot name. A node name contains no character that needs quoting.
-    const std::string slot_name = fmt::format("translate('{}', '-.', '__')", member.name);
-    FTA_TRY(connection->execute_sql(fmt::format("SELECT pg_create_physical_replication_slot({0}, true) "
-                                                "WHERE {0} NOT IN (SELECT slot_name FROM pg_replication_slots)",
-                                                slot_name),
+    FTA_TRY(connection->execute_sql(fmt::format("SELECT pg_create_physical_replication_slot('{0}', true) "
+                                                "WHERE '{0}' NOT IN (SELECT slot_name FROM pg_replication_slots)",
+                                                get_slot_name(member)),
                                     {}, catalog::make_deadline_check(kQueryTimeoutS)));
   }
   return {};
@@ -155,14 +168,13 @@ Status Postgresql::create_replication_slots() const {
 Status Postgresql::receive_wal(const NodeConfig& peer, int64_t target_lsn) const {
   FTA_TRY(
       directory_.write("peer.pgpass", fmt::format("*:*:*:postgres:{}\n", members_.get_secrets().superuser_password)));
-  std::string parameters = "user=postgres passfile=" + directory_.get_path("peer.pgpass");
-  for (const auto& [name, value] : catalog::make_connection_parameters(members_.get_settings(), peer)) {
-    if (!value.empty()) parameters += fmt::format(" {}={}", name, value);
-  }
+  auto parameters = catalog::make_connection_parameters(members_.get_settings(), peer);
+  parameters.insert({{"user", "postgres"}, {"passfile", directory_.get_path("peer.pgpass")}});
   // Patroni and start() both rewrite this file before the server next follows anyone.
   const std::string name = make_data_path("postgresql.conf");
-  FTA_TRY(directory_.write(name, fmt::format("{}\nprimary_slot_name = ''\nprimary_conninfo = '{}'\n",
-                                             FTA_TRY(read_file(directory_.get_path(name))), parameters)));
+  FTA_TRY(directory_.write(
+      name, FTA_TRY(read_file(directory_.get_path(name))) + "\nprimary_slot_name = ''\n" +
+                format_parameter_line("primary_conninfo", catalog::format_connection_string(parameters))));
   FTA_TRY(FTA_TRY(connect_as_superuser(members_, node_))
               ->execute_sql("SELECT pg_reload_conf()", {}, catalog::make_deadline_check(kQueryTimeoutS)));
   const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(kQueryTimeoutS);
@@ -195,10 +207,10 @@ bool Postgresql::needs_more_wal() const {
 
 Status Postgresql::write_standby_configuration() const {
   auto parameters = make_server_parameters(members_);
-  // A standby refuses a lower limit than the one under which its WAL was written.
-  parameters["max_connections"] =
-      std::to_string(std::max(std::atoi(parameters["max_connections"].c_str()),
-                              std::atoi(FTA_TRY(read_control_value("max_connections setting")).c_str())));
+  for (const auto& [name, label] : kRecordedLimitLabels) {
+    const int recorded_limit = std::atoi(FTA_TRY(read_control_value(label)).c_str());
+    parameters[name] = std::to_string(std::max(std::atoi(parameters[name].c_str()), recorded_limit));
+  }
   parameters.insert(
       {{"listen_addresses", node_.listen_address}, {"port", std::to_string(node_.port)}, {"cluster_name", "fta"}});
   // Patroni's postgresql.conf includes the base file too. It drops synchronous_standby_names on a former primary, and
@@ -206,10 +218,7 @@ Status Postgresql::write_standby_configuration() const {
   FTA_TRY(directory_.write(make_data_path("postgresql.base.conf"),
                            members_.get_nodes().size() > 1 ? "synchronous_standby_names = '*'\n" : ""));
   std::string text = "include 'postgresql.base.conf'\n";
-  for (const auto& [name, value] : parameters) {
-    text += fmt::format("{} = '{}'\n", name,
-                        boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "''"));
-  }
+  for (const auto& [name, value] : parameters) text += format_parameter_line(name, value);
   FTA_TRY(directory_.write(make_data_path("postgresql.conf"), text));
   FTA_TRY(directory_.write(make_data_path("pg_hba.conf"),
                            fmt::format("{0} all all all scram-sha-256\n{0} replication postgres all scram-sha-256\n",

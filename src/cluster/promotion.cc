@@ -41,7 +41,7 @@ Status check_promotion(const Candidacy& candidacy) {
   size_t compared_count = 0;
   size_t caught_up_count = 0;
   Status ranking;
-  std::string obstacle;
+  std::string error_detail;
   for (const auto& [name, report] : candidacy.reports) {
     const auto& wal_end = report.wal_end;
     if (report.is_empty || (wal_end && std::pair(wal_end->timeline, wal_end->lsn) <= own_position)) {
@@ -54,7 +54,7 @@ Status check_promotion(const Candidacy& candidacy) {
       ++compared_count;
       if (report.is_caught_up) ++caught_up_count;
     } else if (wal_end) {
-      obstacle = fmt::format("; {} has more WAL, but its PostgreSQL cannot start", name);
+      error_detail = fmt::format("; {} has more WAL, but its PostgreSQL cannot start", name);
     }
   }
   if (compared_count == candidacy.member_count || candidacy.is_forced) return ranking;
@@ -65,7 +65,7 @@ Status check_promotion(const Candidacy& candidacy) {
   return make_error(
       ErrorCode::unavailable,
       "waiting for all {} members: {} have reported their position, and {} have caught up since starting{}",
-      candidacy.member_count, compared_count, caught_up_count, obstacle);
+      candidacy.member_count, compared_count, caught_up_count, error_detail);
 }
 
 }  // namespace fta::cluster

@@ -7,6 +7,7 @@
 #include "cluster/host.h"
 #include "cluster/members.h"
 #include "cluster/ports.h"
+#include "cluster/postgresql.h"
 #include "common/clock.h"
 #include "common/settings.h"
 #include "node/context.h"
@@ -16,7 +17,7 @@ namespace {
 
 constexpr double kPollIntervalS = 0.05;
 constexpr double kEarlyFailureWindowS = 1;
-constexpr double kCatchUpTimeoutS = 15;  // For the last standby, once writes succeed without it.
+constexpr double kCatchUpTimeoutS = 15;  // For the last standby without --wait, once writes succeed without it.
 constexpr int kMaxMemberFailureCount = 5;
 constexpr int64_t kLogExcerptBytes = 2000;
 
@@ -132,6 +133,11 @@ class Startup {
       if (node.role == Role::catalog || node.role == Role::backup || options.is_catalog_only) continue;
       FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_health(node); }));
     }
+    if (options.waits_for_other_hosts) {
+      return wait_for(host_.get_config().settings.start_timeout_s, [&] {
+        return check_catalog(true).and_then([&] { return options.is_catalog_only ? Status() : check_backup_nodes(); });
+      });
+    }
     // Until the standbys have caught up, the catalog cannot fail over. A long clone must not fail the start, though.
     const Status redundancy = wait_for(kCatchUpTimeoutS, [&] { return check_catalog(true); });
     return redundancy || redundancy.error().code == ErrorCode::timeout ? Status() : redundancy;
@@ -178,18 +184,40 @@ class Startup {
     const auto states = members_.get_states();
     std::string messages;
     bool has_primary = false;
-    size_t caught_up_count = 0;
     for (const auto& [name, state] : states) {
       if (const auto node = host_.find_node(name); node && state.failure_count >= kMaxMemberFailureCount) {
         return make_error(ErrorCode::internal, "{}: {}. {}", name, state.message, read_log_excerpt(**node));
       }
       has_primary |= state.is_primary;
-      caught_up_count += state.is_current ? 1 : 0;
       messages += fmt::format("; {}: {}", name, state.message);
     }
-    if (has_primary && (!needs_redundancy || caught_up_count == members_.get_nodes().size())) return {};
-    return make_error(ErrorCode::unavailable, "the catalog has no primary; {} members answer{}", states.size(),
-                      messages);
+    if (!has_primary) {
+      return make_error(ErrorCode::unavailable, "the catalog has no primary; {} members answer{}", states.size(),
+                        messages);
+    }
+    for (const NodeConfig& node : members_.get_nodes()) {
+      const auto state = states.find(node.name);
+      if (!needs_redundancy || (state != states.end() && state->second.is_current)) continue;
+      return make_error(ErrorCode::unavailable, "catalog member {} {}", node.name,
+                        state == states.end() ? "does not answer" : "has not caught up");
+    }
+    return {};
+  }
+
+  Status check_backup_nodes() const {
+    const auto states = members_.get_states();
+    const auto primary = std::ranges::find_if(states, [](const auto& entry) { return entry.second.is_primary; });
+    if (primary == states.end()) return make_error(ErrorCode::unavailable, "the catalog has no primary");
+    for (const NodeConfig& node : members_.get_backup_nodes()) {
+      const std::string sql = fmt::format(
+          "SELECT state FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid WHERE slot_name = '{}'",
+          get_slot_name(node));
+      const auto connection = FTA_TRY(connect_as_superuser(members_, *members_.find_node(primary->first)));
+      if (FTA_TRY(connection->execute_sql(sql, {}, catalog::make_deadline_check(kQueryTimeoutS))) != "streaming") {
+        return make_error(ErrorCode::unavailable, "backup node {} does not stream the current WAL", node.name);
+      }
+    }
+    return {};
   }
 
   Status check_health(const NodeConfig& node) const {
@@ -223,6 +251,10 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
   Host host = FTA_TRY(Host::create(plan.directory, plan.config, plan.node_names));
   Startup startup(host, std::move(secrets), ports ? ports->get_descriptors() : std::vector<int>());
   if (Status status = startup.start_cluster_nodes(options); !status) {
+    // The cause can be on another host, and stopping this one's nodes too could stop the service.
+    if (options.waits_for_other_hosts && status.error().code == ErrorCode::timeout) {
+      return make_error(ErrorCode::timeout, "{}\nThe nodes keep running.", status.error().message);
+    }
     const Status cleanup = host.stop_nodes(startup.get_started_nodes());
     if (!cleanup) status.error().message += "\nStopping the nodes failed too: " + cleanup.error().message;
     return tl::unexpected(status.error());

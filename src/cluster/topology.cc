@@ -8,6 +8,7 @@ namespace fta::cluster {
 namespace {
 
 constexpr int kMaxLocalNodeCount = 2000;
+constexpr const char* kBackupSlotPrefix = "fta_backup_";  // The SQL function wait_for_backup classifies slots by it.
 
 int get_even_share(int total, int part_count, int index) { return (total + part_count - 1 - index) / part_count; }
 
@@ -56,6 +57,24 @@ Status check_nodes(const ClusterConfig& config) {
   return make_error(ErrorCode::invalid_argument, "the buffer nodes must span at least two failure domains");
 }
 
+Status check_slot_names(const ClusterConfig& config) {
+  std::set<std::string> slot_names;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::catalog && node.role != Role::backup) continue;
+    const std::string slot_name = get_slot_name(node);
+    if (node.role == Role::catalog && slot_name.starts_with(kBackupSlotPrefix)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "catalog member {} needs another name: its replication slot {} has the backup nodes' prefix {}",
+                        node.name, slot_name, kBackupSlotPrefix);
+    }
+    if (!slot_names.insert(slot_name).second) {
+      return make_error(ErrorCode::invalid_argument, "node {} needs another name: another has the replication slot {}",
+                        node.name, slot_name);
+    }
+  }
+  return {};
+}
+
 Status assign_pools(ClusterConfig& config) {
   std::set<std::string> names;
   std::map<std::string, std::string> pools_by_domain;
@@ -102,6 +121,13 @@ std::vector<NodeConfig> select_nodes(const std::vector<NodeConfig>& nodes, Role 
   std::vector<NodeConfig> selected = nodes;
   std::erase_if(selected, [&](const NodeConfig& node) { return node.role != role; });
   return selected;
+}
+
+std::string get_slot_name(const NodeConfig& node) {
+  std::string name = (node.role == Role::backup ? kBackupSlotPrefix : "") + node.name;
+  std::ranges::replace_if(
+      name, [](char character) { return character == '-' || character == '.'; }, '_');
+  return name;
 }
 
 Result<ClusterConfig> make_local_topology(const std::filesystem::path& directory, Settings settings) {
@@ -156,6 +182,7 @@ Status complete_topology(ClusterConfig& config) {
   FTA_TRY(validate_settings(settings));
   FTA_TRY(check_counts(settings));
   FTA_TRY(check_nodes(config));
+  FTA_TRY(check_slot_names(config));
   FTA_TRY(assign_pools(config));
   return check_default_pools(config);
 }

@@ -19,6 +19,10 @@ int get_port_count(Role role);
 int count_ports(const ClusterConfig& config);
 std::vector<NodeConfig> select_nodes(const std::vector<NodeConfig>& nodes, Role role);
 
+// Returns the replication slot of a backup node, or the one that Patroni keeps for a catalog member. It needs no
+// escaping.
+std::string get_slot_name(const NodeConfig& node);
+
 // Returns a cluster of simulated machines under `directory`, without its secrets. Its ports count from 0.
 Result<ClusterConfig> make_local_topology(const std::filesystem::path& directory, Settings settings);
 

@@ -46,6 +46,18 @@ TEST(Topology, RejectsCatalogMembersThatShareAFailureDomain) {
   EXPECT_THAT(complete_topology(config).error().message, testing::HasSubstr("catalog-1 shares failure domain"));
 }
 
+TEST(Topology, RejectsAmbiguousReplicationSlots) {
+  ClusterConfig config = make_local_topology("/c", {}).value();
+  for (const auto& [name, message] :
+       {std::pair("fta-backup-catalog", "fta_backup_catalog has the backup nodes' prefix"),
+        {"catalog.0", "another has the replication slot catalog_0"}}) {
+    config.nodes[1].name = name;
+    const Status status = complete_topology(config);
+    ASSERT_FALSE(status) << name;
+    EXPECT_THAT(status.error().message, testing::HasSubstr(message));
+  }
+}
+
 TEST(Topology, RejectsADefaultPoolWithoutALibrary) {
   ClusterConfig config = make_local_topology("/c", {}).value();
   config.libraries[1].pool = "west";

@@ -4,11 +4,13 @@ import itertools
 import os
 import pathlib
 import shutil
+import signal
 import threading
 
 import pytest
 import requests
 
+from catalog_harness import signal_processes
 from harness import wait_until
 
 MEMBERS = [f"catalog-{index}" for index in range(3)]
@@ -97,6 +99,36 @@ def test_backup_node_that_cannot_continue_its_wal_starts_a_new_chain(cluster):
     restore_catalog(cluster, backup_directory)
     cluster.up()
     assert [cluster.read_file("/absent"), cluster.read_file("/present")] == [b"absent", b"present"]
+
+
+@pytest.mark.settings(backup_nodes=1)
+def test_first_base_backup_moves_from_a_paused_primary_to_the_next(cluster):
+    backup_directory = cluster.get_data_directory("backup-0")
+    cluster.kill("backup-0")
+    shutil.rmtree(backup_directory)
+    primary = cluster.wait_for_leader("catalog")
+    signal_processes(cluster, [primary], "checkpointer", signal.SIGSTOP)  # A base backup starts with a checkpoint.
+    cluster.start("backup-0")
+    wait_until(lambda: cluster.query_catalog("SELECT 1 FROM pg_stat_progress_basebackup"), description="a base backup")
+    cluster.pause(primary)
+    wait_until(lambda: list(backup_directory.glob("chain-*/wal")), description="a chain from the next primary")
+    cluster.write_file("/file", b"content")
+    cluster.kill("backup-0")
+    destroy_catalog(cluster)
+    restore_catalog(cluster, backup_directory)
+    assert cluster.up().read_file("/file") == b"content"
+
+
+@pytest.mark.settings(backup_nodes=1)
+@pytest.mark.parametrize("name", ["backup-0", "buffer-0"])
+def test_running_node_halts_an_empty_catalog(cluster, name):
+    cluster.write_file("/file", b"content")
+    cluster.kill(*set(cluster.get_node_names()) - {name, *MEMBERS})
+    destroy_catalog(cluster)
+    cluster.start(*MEMBERS)
+    wait_until(lambda: not cluster.get_node(name, True)["pid"], description=f"the halt of {name}")
+    assert "older than" in cluster.read_log(name)
+    assert len(list(cluster.get_data_directory("backup-0").glob("chain-*"))) == 1
 
 
 @pytest.mark.settings(backup_nodes=1)

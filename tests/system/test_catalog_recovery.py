@@ -285,7 +285,7 @@ def test_pauses_lose_no_commit(catalog):
     catalog.check_recovery(may_demote=True)
 
 
-def test_survivor_founds_a_new_etcd_cluster_with_the_restarted_members(catalog):
+def test_survivor_bootstraps_a_new_etcd_cluster_with_the_restarted_members(catalog):
     for survivor in MEMBERS:
         others = [name for name in MEMBERS if name != survivor]
         catalog.kill(*others)

@@ -221,3 +221,25 @@ def test_inventory_runs_one_cluster_on_three_hosts(make_cluster, tmp_path, has_t
         for port in range(7401, 7405):
             with contextlib.suppress(requests.ConnectionError):
                 assert not hosts[0].request("GET", "/version", f"http://{addresses[0]}:{port}").ok
+
+
+@pytest.mark.parametrize("role", ["catalog", "backup"])
+def test_wait_fails_while_a_redundant_node_is_down(make_cluster, tmp_path, role):
+    inventory = tmp_path / "inventory.toml"
+    host_template = INVENTORY_HOST.replace("drives = 2}}", 'drives = 2}}, {{role = "backup"}}')
+    inventory.write_text('secrets_directory = "secrets"\n' + "".join(
+        host_template.format(index=index, address=f"127.81.{os.getpid() % 250}.{index + 1}", port=7400)
+        for index in range(3)))
+    command = ["cluster", "up", "--inventory", inventory, "--host"]
+    run_fta("cluster", "create-secrets", tmp_path / "secrets")
+    hosts = [make_cluster(tmp_path / f"host{index}") for index in range(3)]
+    for index in range(3):
+        run_fta(*command, f"host{index}", *["--wait"] * (index == 2))
+    hosts[2].kill(f"host2-{role}")
+    hosts[0].write_file("/file", b"content")
+    hosts[0].kill("host0-scheduler")
+    result = run_fta(*command, "host0", "--wait", "--set=start_timeout_s=15", check=False)
+    assert result.returncode != 0 and f"host2-{role}" in result.stderr
+    assert all(node["pid"] for node in hosts[0].get_nodes(is_current=True))
+    run_fta(*command, "host2")
+    run_fta(*command, "host0", "--wait")
