@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <random>
+
 #include "common/clock.h"
 
 namespace fta::scheduler {
@@ -82,7 +85,11 @@ Status Leader::start_reroutes() {
     FTA_TRY(reroutes_.get());
   }
   if (pending_reroute_ids_.empty()) return {};
-  reroutes_ = std::async(std::launch::async, [this, tape_ids = std::exchange(pending_reroute_ids_, {})]() -> Status {
+  // In id order, the deadline would always drop the same tapes.
+  std::vector<TapeId> shuffled_ids(pending_reroute_ids_.begin(), pending_reroute_ids_.end());
+  pending_reroute_ids_.clear();
+  std::ranges::shuffle(shuffled_ids, std::mt19937_64(last_tick_));
+  reroutes_ = std::async(std::launch::async, [this, tape_ids = std::move(shuffled_ids)]() -> Status {
     const double deadline_s = get_monotonic_s() + kDecisionLifetimeS;
     for (const TapeId tape_id : tape_ids) {
       if (get_monotonic_s() > deadline_s) break;

@@ -150,10 +150,19 @@ void Policy::reroute_recalls(const ClusterState& state, const Assignment& assign
     decisions.rerouted_tape_ids.push_back(tape_id);
     return true;
   };
+  // Least recently ordered first: the jobs of a tape may have no other usable copy, and then stay queued on it.
+  std::vector<std::pair<double, TapeId>> unmountable_tapes;
   for (const auto& [tape_id, queues] : state.recall_queues) {
     const TapeState* tape = state.find_tape(tape_id);
-    if (tape != nullptr && !state.is_mountable(*tape)) reroute(tape_id, 0.5);
+    if (tape == nullptr || state.is_mountable(*tape)) continue;
+    const auto ordered = rerouted_at_s_.find(tape_id);
+    unmountable_tapes.emplace_back(
+        ordered == rerouted_at_s_.end() ? std::numeric_limits<double>::lowest() : -state.get_age_s(ordered->second),
+        tape_id);
   }
+  const auto last = unmountable_tapes.begin() + std::min(kMaxReroutedTapes, unmountable_tapes.size());
+  std::ranges::partial_sort(unmountable_tapes, last);
+  for (auto tape = unmountable_tapes.begin(); tape != last; ++tape) reroute(tape->second, 0.5);
   if (!state.tuning.should_steal_reads || state.settings.tape_copies < 2) return;
   int idle_count = 0;
   for (const auto& [library_id, drives] : assignment.idle_drives) idle_count += drives.size();
