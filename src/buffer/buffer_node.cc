@@ -57,6 +57,8 @@ struct BufferNode::Parts {
       report.buffer.repack_available_bytes = 0;
       report.buffer.max_recall_file_bytes = 0;
       report.buffer.max_repack_file_bytes = 0;
+      report.buffer.max_oversize_recall_bytes = 0;
+      report.buffer.max_oversize_repack_bytes = 0;
       report.alarms.push_back("the buffer disk refuses writes: " + status.error().message);
     }
     visit_fields(local.counters, [&](const char* name, const auto& count) { report.counters[name] = count.load(); });

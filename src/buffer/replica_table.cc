@@ -289,8 +289,11 @@ catalog::BufferReport ReplicaTable::get_report() const {
           .recall_available_bytes = ledger_.get_available_bytes(SpaceClass::recall),
           .repack_available_bytes = ledger_.get_available_bytes(SpaceClass::repack),
           .recall_limit_bytes = ledger_.get_limit_bytes(SpaceClass::recall),
+          .repack_limit_bytes = ledger_.get_limit_bytes(SpaceClass::repack),
           .max_recall_file_bytes = ledger_.get_max_file_bytes(SpaceClass::recall),
           .max_repack_file_bytes = ledger_.get_max_file_bytes(SpaceClass::repack),
+          .max_oversize_recall_bytes = ledger_.get_max_oversize_bytes(SpaceClass::recall),
+          .max_oversize_repack_bytes = ledger_.get_max_oversize_bytes(SpaceClass::repack),
           .active_stream_count = reference_count_};
 }
 

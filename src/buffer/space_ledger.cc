@@ -74,6 +74,12 @@ int64_t SpaceLedger::get_max_file_bytes(SpaceClass space_class) const {
   return available_bytes < get_limit_bytes(space_class) ? available_bytes : capacity_bytes_ - get_total_held_bytes();
 }
 
+int64_t SpaceLedger::get_max_oversize_bytes(SpaceClass space_class) const {
+  const int64_t limit_bytes = get_limit_bytes(space_class);
+  const int64_t free_bytes = capacity_bytes_ - get_total_held_bytes();
+  return get_held_bytes(space_class) <= limit_bytes && free_bytes > limit_bytes ? free_bytes : 0;
+}
+
 int64_t SpaceLedger::get_limit_bytes(SpaceClass space_class) const {
   int64_t limit_bytes = capacity_bytes_ + get_account(space_class).floor_bytes;
   for (const Account& account : accounts_) limit_bytes -= account.floor_bytes;

@@ -38,6 +38,9 @@ class SpaceLedger {
   int64_t get_available_bytes(SpaceClass space_class) const;
   // The size up to which every file could be reserved now. Can exceed the limit of the class.
   int64_t get_max_file_bytes(SpaceClass space_class) const;
+  // Files above the limit of the class could be reserved now up to this size, even if smaller ones could not. Zero if
+  // no such file could.
+  int64_t get_max_oversize_bytes(SpaceClass space_class) const;
   // The capacity less the floors of the other classes.
   int64_t get_limit_bytes(SpaceClass space_class) const;
   int64_t get_capacity_bytes() const { return capacity_bytes_; }

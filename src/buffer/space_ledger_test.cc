@@ -32,6 +32,21 @@ TEST(SpaceLedger, AdmitsOneFileBeyondTheLimitOfItsClass) {
   EXPECT_EQ(ledger.get_available_bytes(ingest), 550);
 }
 
+RC_GTEST_PROP(SpaceLedger, ReportsExactlyTheSizesThatItAdmits, ()) {
+  const auto draw_bytes = [](int64_t limit) { return *rc::gen::resize(100, rc::gen::inRange<int64_t>(1, limit)); };
+  SpaceLedger ledger(kCapacity, kFloors);
+  for (const SpaceClass held_class : {ingest, recall, repack}) {
+    if (*rc::gen::arbitrary<bool>()) ledger.charge_bytes(held_class, draw_bytes(450));
+  }
+  const SpaceClass space_class = *rc::gen::element(recall, repack);
+  for (int64_t size = 1; size <= kCapacity; ++size) {
+    const bool is_reported =
+        size <= ledger.get_max_file_bytes(space_class) ||
+        (size > ledger.get_limit_bytes(space_class) && size <= ledger.get_max_oversize_bytes(space_class));
+    RC_ASSERT(SpaceLedger(ledger).reserve_bytes(space_class, 0, size, 0).has_value() == is_reported);
+  }
+}
+
 TEST(SpaceLedger, GrowsAReservationToTheCapacity) {
   SpaceLedger ledger(kCapacity, kFloors);
   for (int64_t size = 0; size < kCapacity; size += 100) ASSERT_TRUE(ledger.reserve_bytes(ingest, size, size + 100, 0));

@@ -20,13 +20,17 @@ struct BufferReport {
   int64_t ingest_available_bytes = 0;
   int64_t recall_available_bytes = 0;
   int64_t repack_available_bytes = 0;
-  int64_t recall_limit_bytes = 0;     // The capacity less the floors of the other classes.
-  int64_t max_recall_file_bytes = 0;  // The largest file that fits now; one file can exceed the limit of its class.
+  int64_t recall_limit_bytes = 0;  // The capacity less the floors of the other classes.
+  int64_t repack_limit_bytes = 0;
+  int64_t max_recall_file_bytes = 0;  // Every file up to this size fits now.
   int64_t max_repack_file_bytes = 0;
+  int64_t max_oversize_recall_bytes = 0;  // So does one file above the limit of its class, up to this size.
+  int64_t max_oversize_repack_bytes = 0;
   int64_t active_stream_count = 0;
   FTA_FIELDS(BufferReport, capacity_bytes, used_bytes, ingest_bytes, recall_bytes, repack_bytes, ingest_available_bytes,
-             recall_available_bytes, repack_available_bytes, recall_limit_bytes, max_recall_file_bytes,
-             max_repack_file_bytes, active_stream_count)
+             recall_available_bytes, repack_available_bytes, recall_limit_bytes, repack_limit_bytes,
+             max_recall_file_bytes, max_repack_file_bytes, max_oversize_recall_bytes, max_oversize_repack_bytes,
+             active_stream_count)
 };
 
 struct NodeReport {

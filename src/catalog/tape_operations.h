@@ -43,9 +43,11 @@ struct TapeInfo {
   std::optional<double> retry_at_s;          // A mount failed; do not mount it before this time.
   DriveId failed_drive_id;                   // The drive of that mount.
   double verified_at_s = 0;                  // Or when it was labelled.
+  int64_t verify_position = 0;               // Where an interrupted verification resumes.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths, end_position,
              live_file_count, live_bytes, dead_bytes, detached_bytes, is_scratch, is_full, is_repacking, is_disabled,
-             intact_length, oldest_delete_at_s, tail_since_s, retry_at_s, failed_drive_id, verified_at_s)
+             intact_length, oldest_delete_at_s, tail_since_s, retry_at_s, failed_drive_id, verified_at_s,
+             verify_position)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };
@@ -120,9 +122,11 @@ struct EndMount {
   bool is_tape_full = false;
   bool is_tail_erased = false;  // Write and erase mounts: nothing follows the recorded end of data.
   bool is_verified = false;     // Verify mounts: every segment was read.
+  int64_t verify_position = 0;  // Verify mounts: the segments before it were read.
   std::string error;            // If set, the tape is not mounted again for retry_delay_s.
   double retry_delay_s = 0;
-  FTA_FIELDS(EndMount, mount_id, status, is_tape_full, is_tail_erased, is_verified, error, retry_delay_s)
+  FTA_FIELDS(EndMount, mount_id, status, is_tape_full, is_tail_erased, is_verified, verify_position, error,
+             retry_delay_s)
 };
 
 struct ArchiveJob {

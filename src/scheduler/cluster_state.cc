@@ -40,6 +40,12 @@ double DriveModel::get_locate_s(int64_t distance, const catalog::TapeInfo& tape)
   return timings.full_locate_s * std::abs(distance) / std::max<int64_t>(1, tape.capacity_bytes);
 }
 
+bool BufferState::can_store_file(int64_t size, bool is_repack) const {
+  return size <= (is_repack ? max_repack_file_bytes : max_recall_file_bytes) ||
+         std::ranges::any_of(max_oversize_bytes[is_repack],
+                             [&](const auto& range) { return range.first < size && size <= range.second; });
+}
+
 BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes) {
   BufferState total;
   for (const catalog::NodeInfo& node : nodes) {
@@ -54,6 +60,10 @@ BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes) {
     total.recall_limit_bytes += report.recall_limit_bytes;
     total.max_recall_file_bytes = std::max(total.max_recall_file_bytes, report.max_recall_file_bytes);
     total.max_repack_file_bytes = std::max(total.max_repack_file_bytes, report.max_repack_file_bytes);
+    int64_t& recall_bytes = total.max_oversize_bytes[0][report.recall_limit_bytes];
+    recall_bytes = std::max(recall_bytes, report.max_oversize_recall_bytes);
+    int64_t& repack_bytes = total.max_oversize_bytes[1][report.repack_limit_bytes];
+    repack_bytes = std::max(repack_bytes, report.max_oversize_repack_bytes);
   }
   return total;
 }

@@ -1,6 +1,7 @@
 // The leader's cache of the catalog: the policy's only input.
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <map>
 #include <set>
@@ -59,10 +60,13 @@ struct LibraryState {
   int idle_drive_count = 0;  // Usable, with no mount.
 };
 
-// The sum of the ledgers of the buffer nodes that take replicas.
+// The sum of the ledgers of the buffer nodes that take replicas. The max_*_file_bytes are maxima.
 struct BufferState : catalog::BufferReport {
-  int64_t max_recall_file_bytes = 0;  // The largest file that the buffer accepts now.
-  int64_t max_repack_file_bytes = 0;
+  // True if some node could reserve a file of `size` bytes now.
+  bool can_store_file(int64_t size, bool is_repack) const;
+
+  // The sizes above its limit that a class accepts: the largest for each distinct limit. Indexed by is_repack.
+  std::array<std::map<int64_t, int64_t>, 2> max_oversize_bytes;
 };
 
 BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes);

@@ -174,6 +174,26 @@ TEST_F(PolicyTest, MountsNothingThatCannotLand) {
   EXPECT_THAT(decide_mounts().mounts, IsEmpty());
 }
 
+TEST_F(PolicyTest, MountsATapeOnlyIfItsSmallestQueuedFileFits) {
+  add_drives(4);
+  const TapeId tape_id = add_written_tape().tape_id;
+  QueueSummary& queue = add_queue(QueueKind::recall, tape_id.value, "", 2);
+  catalog::NodeInfo node{.role = Role::buffer};
+  node.is_alive = node.is_ready = true;
+  for (const bool is_repack : {false, true}) {
+    queue.user = is_repack ? "" : "a";
+    catalog::BufferReport& report = node.buffer = {.capacity_bytes = 1000};
+    (is_repack ? report.max_repack_file_bytes : report.max_recall_file_bytes) = 100;
+    (is_repack ? report.repack_limit_bytes : report.recall_limit_bytes) = 300;
+    (is_repack ? report.max_oversize_repack_bytes : report.max_oversize_recall_bytes) = 800;
+    buffer = sum_buffer_reports({node});
+    for (const auto& [size, mount_count] : {std::pair{100, 1}, {101, 0}, {300, 0}, {301, 1}, {800, 1}, {801, 0}}) {
+      queue.min_file_bytes = size;
+      EXPECT_THAT(decide_tapes(MountKind::read), SizeIs(mount_count)) << size << " bytes, is_repack " << is_repack;
+    }
+  }
+}
+
 TEST_F(PolicyTest, BlocksAUserWhosePinsFillTheShareWhileOthersWait) {
   add_drives(2);
   const MountId mount_id = add_mount(0, MountKind::read, add_recalls("a", 50), 1);
@@ -199,6 +219,22 @@ TEST_F(PolicyTest, ReroutesRecallsOfUnusableTapesAndLibraries) {
   EXPECT_THAT(decisions.mounts, IsEmpty());
   EXPECT_THAT(decisions.rerouted_tape_ids, ElementsAre(disabled_id, failed_id, unreachable_id));
   EXPECT_GE(decisions.library_costs.at(1).read_cost, 1000);
+}
+
+TEST_F(PolicyTest, ReroutesEveryUnusableTapeAlthoughNoQueueMoves) {
+  add_drives(1);
+  for (int index = 0; index < 400; ++index) {
+    add_recalls("a", 1);
+    view.tapes.back().is_disabled = true;
+  }
+  ClusterState state(settings);
+  state.apply_view(view);
+  Policy policy;
+  std::set<TapeId> tape_ids;
+  for (int tick = 0; tick < 100; ++tick, state.now_s += 0.05) {
+    for (const TapeId tape_id : policy.decide_mounts(state).rerouted_tape_ids) tape_ids.insert(tape_id);
+  }
+  EXPECT_THAT(tape_ids, SizeIs(400));
 }
 
 TEST_F(PolicyTest, MovesATapeOutOfAFailedOrDownDrive) {

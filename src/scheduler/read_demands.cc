@@ -70,10 +70,8 @@ std::vector<Demand> list_read_demands(const ClusterState& state, const std::vect
     const TapeState* tape = state.find_tape(tape_id);
     if (tape == nullptr || !state.is_mountable(*tape)) continue;
     for (const QueueSummary& queue : queues) {
-      const int64_t available_bytes =
-          queue.user.empty() ? state.buffer.max_repack_file_bytes : state.buffer.max_recall_file_bytes;
-      if (queue.byte_count / queue.job_count > available_bytes || std::ranges::binary_search(blocked_users, queue.user))
-        continue;
+      if (!state.buffer.can_store_file(queue.min_file_bytes, queue.user.empty())) continue;
+      if (std::ranges::binary_search(blocked_users, queue.user)) continue;
       demands.push_back(make_read_demand(state, *tape, queue, queues));
     }
   }

@@ -59,7 +59,8 @@ struct TestCluster {
   QueueSummary& add_queue(catalog::QueueKind kind, int64_t key, const std::string& user, int64_t file_count,
                           double age_s = 0) {
     return view.queues.emplace_back(QueueSummary{kind, key, user, file_count, file_count * kDriveSecondBytes,
-                                                 view.now_s - age_s, kDriveSecondBytes, 0, 0, file_count});
+                                                 view.now_s - age_s, kDriveSecondBytes, 0, 0, file_count,
+                                                 kDriveSecondBytes});
   }
 
   TapeId add_recalls(const std::string& user, int64_t file_count, double age_s = 0, int64_t library = 1) {

@@ -72,6 +72,7 @@ class ModelCatalog {
   // Returns the position and file of the job that a read mount serves next. Precondition: the tape has a job.
   std::pair<int64_t, size_t> select_recall_job(const ModelTape& tape, int64_t head_position) const;
   void publish_recall(size_t file_index);
+  void recompute_min_file_bytes(const ModelTape& tape);
   ModelTape& change_tape(TapeId tape_id);  // The next view includes it.
 
   // The leader's operations. The view has no drives.

@@ -34,8 +34,10 @@ void ModelDrive::end_mount() {
   catalog_.release_jobs(tape, std::exchange(claimed_files_, {}));
   catalog_.release_jobs(tape, std::exchange(unflushed_files_, {}));
   unflushed_bytes_ = 0;
+  if (info.mount->kind == MountKind::read) catalog_.recompute_min_file_bytes(tape);
   tape.info.is_full |= claim_.is_tape_full && !tape.info.is_scratch;
   tape.mount_kind.reset();
+  is_space_timed_out_ = false;
   catalog_.write_tapes.erase(&tape);
   info.mount.reset();
   info.activity = DriveActivity::idle;
@@ -82,13 +84,21 @@ std::optional<double> ModelDrive::begin_action() {
 
 std::optional<double> ModelDrive::begin_read(ModelTape& tape) {
   if (info.mount->should_stop || tape.recall_jobs.empty()) return std::nullopt;
-  const auto [position, file_index] = catalog_.select_recall_job(tape, info.head_position);
-  const ModelFile& file = catalog_.get_file(file_index);
-  if (file.size >
-      catalog_.buffer.get_available_bytes(file.requests.empty() ? SpaceClass::repack : SpaceClass::recall)) {
-    if (catalog_.now_s - worked_at_s_ > limits_.space_timeout_s) return std::nullopt;
-    return begin_activity(DriveActivity::wait_for_data, limits_.poll_interval_s);
+  const auto can_store_file = [&](const std::pair<int64_t, size_t>& job) {
+    const ModelFile& file = catalog_.get_file(job.second);
+    return file.size <=
+           catalog_.buffer.get_available_bytes(file.requests.empty() ? SpaceClass::repack : SpaceClass::recall);
+  };
+  std::pair<int64_t, size_t> job = catalog_.select_recall_job(tape, info.head_position);
+  if (!can_store_file(job)) {
+    if (!is_space_timed_out_ && catalog_.now_s - worked_at_s_ <= limits_.space_timeout_s)
+      return begin_activity(DriveActivity::wait_for_data, limits_.poll_interval_s);
+    const auto smaller_job = std::ranges::find_if(tape.recall_jobs, can_store_file);
+    if (smaller_job == tape.recall_jobs.end()) return std::nullopt;
+    is_space_timed_out_ = true;
+    job = *smaller_job;
   }
+  const auto [position, file_index] = job;
   if (position != info.head_position) return begin_locate(tape, position, DriveActivity::locate);
   read_file_index_ = file_index;
   return begin_transfer(file_index, DriveActivity::read);

@@ -34,6 +34,7 @@ class ModelDrive {
   const tape::SessionLimits limits_;
   ModelCatalog& catalog_;
   size_t read_file_index_ = 0;
+  bool is_space_timed_out_ = false;  // The mount skips the files that do not fit.
   bool is_maintenance_done_ = false;
   Claim claim_;
   std::deque<size_t> claimed_files_;

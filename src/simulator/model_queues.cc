@@ -11,6 +11,7 @@ void QueueSummaries::add_job(const catalog::QueueSummary& job) {
   summary.byte_count += job.byte_count;
   summary.oldest_at_s = std::min(summary.oldest_at_s, job.oldest_at_s);
   summary.max_file_bytes = std::max(summary.max_file_bytes, job.max_file_bytes);
+  summary.min_file_bytes = std::min(summary.min_file_bytes, job.min_file_bytes);
   summary.min_position = std::min(summary.min_position, job.min_position);
   summary.max_position = std::max(summary.max_position, job.max_position);
   summary.min_request_file_count = std::min(summary.min_request_file_count, job.min_request_file_count);
@@ -20,6 +21,11 @@ void QueueSummaries::remove_job(const catalog::QueueSummary& job) {
   catalog::QueueSummary& summary = summaries_.at(*changed_keys_.insert({job.kind, job.key, job.user}).first);
   --summary.job_count;
   summary.byte_count -= job.byte_count;
+}
+
+void QueueSummaries::set_min_file_bytes(TapeId tape_id, const std::string& user, int64_t min_file_bytes) {
+  const Key& key = *changed_keys_.insert({catalog::QueueKind::recall, tape_id.value, user}).first;
+  summaries_.at(key).min_file_bytes = min_file_bytes;
 }
 
 std::vector<catalog::QueueSummary> QueueSummaries::take_changes() {

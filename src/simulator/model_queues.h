@@ -13,6 +13,7 @@ class QueueSummaries {
   // `job` is the summary of one job.
   void add_job(const catalog::QueueSummary& job);
   void remove_job(const catalog::QueueSummary& job);
+  void set_min_file_bytes(TapeId tape_id, const std::string& user, int64_t min_file_bytes);
 
   // Returns the summaries that changed since the last call, and removes the empty ones.
   std::vector<catalog::QueueSummary> take_changes();

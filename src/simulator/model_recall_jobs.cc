@@ -38,7 +38,8 @@ void ModelCatalog::queue_recall(size_t file_index, bool is_rerouting) {
                      request.user,      1,
                      file.size,         created_at_s,
                      file.size,         copy.position,
-                     copy.position,     request.file_count};
+                     copy.position,     request.file_count,
+                     file.size};
   summaries_.add_job(*file.recall_job);
   copy.tape->recall_jobs[copy.position] = file_index;
 }
@@ -61,6 +62,16 @@ std::pair<int64_t, size_t> ModelCatalog::select_recall_job(const ModelTape& tape
     if (const auto job = std::find_if(jobs.begin(), next_job, is_small); job != next_job) return *job;
   }
   return next_job != jobs.end() ? *next_job : *jobs.begin();
+}
+
+void ModelCatalog::recompute_min_file_bytes(const ModelTape& tape) {
+  std::map<std::string, int64_t> min_sizes;  // By user.
+  for (const auto& [position, file_index] : tape.recall_jobs) {
+    const ModelFile& file = files_[file_index];
+    int64_t& min_size = min_sizes.try_emplace(file.recall_job->user, file.size).first->second;
+    min_size = std::min(min_size, file.size);
+  }
+  for (const auto& [user, min_size] : min_sizes) summaries_.set_min_file_bytes(tape.info.tape_id, user, min_size);
 }
 
 void ModelCatalog::publish_recall(size_t file_index) {

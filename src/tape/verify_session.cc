@@ -7,7 +7,7 @@ Status run_verify_session(Mount& mount) {
   const ByteSource source = [&](std::span<char> buffer) {
     return mount.check_not_revoked().and_then([&] { return mount.drive.read(buffer); });
   };
-  catalog::ListSegments request{.tape_id = mount.order.tape_id};
+  catalog::ListSegments request{.tape_id = mount.order.tape_id, .start_position = mount.mounted.tape.verify_position};
   while (true) {
     const std::vector<catalog::Segment> segments = FTA_TRY(mount.call_blocking_drive(request));
     for (const catalog::Segment& segment : segments) {
@@ -16,6 +16,7 @@ Status run_verify_session(Mount& mount) {
       const Status status =
           mount.drive.locate(segment.position).and_then([&] { return read_segment(source, segment, discard_bytes); });
       if (!status) FTA_TRY(report_read_failure(mount, segment, status.error()));
+      mount.outcome.verify_position = segment.position + segment.length;
     }
     if (std::ssize(segments) < request.limit) break;
     request.start_position = segments.back().position + 1;

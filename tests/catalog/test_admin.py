@@ -51,6 +51,10 @@ def test_recall_explanations(catalog, mount_kind, expected_code):
     catalog.evict_all()
     catalog.stage("/a")
     assert get_wait_codes(catalog, "/a") == ["no_buffer_space"]
+    for limit_bytes, oversize_code in ((99, "queued"), (100, "no_buffer_space")):
+        catalog.require("send_heartbeat", **catalog.buffers[0],
+                        report={"buffer": {"recall_limit_bytes": limit_bytes, "max_oversize_recall_bytes": 200}})
+        assert get_wait_codes(catalog, "/a") == [oversize_code]
     catalog.require("send_heartbeat", **catalog.buffers[0], report={"buffer": {"max_recall_file_bytes": 100}})
     assert get_wait_codes(catalog, "/a") == ["queued"]
     catalog.mount(catalog.get_value("SELECT tape_id FROM recall_jobs"), mount_kind)

@@ -169,3 +169,26 @@ def test_rewrite_of_a_damaged_copy_leaves_the_space_of_a_running_repack(catalog,
         catalog.publish(file_id)
     jobs = catalog.claim(catalog.mount(3, "write", is_repack=True))["jobs"]
     assert sorted(job["path"] for job in jobs) == expected_paths
+
+
+@pytest.mark.parametrize("event", ["completion", "truncation", "reclaim"])
+def test_verify_position_lasts_until_it_is_reset(catalog, event):
+    def end_verify_mount(**outcome):
+        catalog.require("end_mount", mount_id=catalog.mount(1, "verify")["mount_id"], status={}, is_tape_full=False,
+                        is_tail_erased=False, error="", retry_delay_s=0, **outcome)
+
+    for path in ("/0", "/1"):
+        catalog.put(path)
+    catalog.archive()
+    end_verify_mount(is_verified=False, verify_position=210)
+    end_verify_mount(is_verified=False, verify_position=0)
+    assert get_tape(catalog, 1)["verify_position"] == 210
+    if event == "completion":
+        end_verify_mount(is_verified=True, verify_position=410)
+    elif event == "truncation":
+        catalog.require("report_tape_loss", tape_id=1, generation=1, intact_length=300)
+    else:
+        catalog.delete("/0")
+        catalog.delete("/1")
+    catalog.maintain()
+    assert get_tape(catalog, 1)["verify_position"] == 0

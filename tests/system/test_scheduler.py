@@ -136,3 +136,74 @@ def test_maintenance_task_that_keeps_failing_raises_an_alarm(cluster):
     wait_until(has_alarm, description="the alarm")
     cluster.query_catalog("ALTER FUNCTION fta.renamed_function RENAME TO expire_pins")
     wait_until(lambda: not has_alarm(), description="the end of the alarm")
+
+
+def archive_on_one_tape(cluster, sizes):
+    for path, size in sizes.items():
+        cluster.write_file(path, bytes(size))
+        cluster.evict([path])
+        wait_until(lambda: not cluster.query_catalog("SELECT 1 FROM mounts"))
+    assert len(cluster.query_catalog("SELECT DISTINCT tape_id FROM segments")) == 1
+
+
+def pin_new_files(cluster):
+    """Pins at least 110 kB on each buffer node."""
+    paths = [f"/pinned/{index}" for index in range(16)]
+    for path in paths:
+        cluster.write_file(path, bytes(110_000))
+    cluster.evict(paths)
+    request_id = cluster.stage(paths)
+    cluster.wait_until_staged(request_id)
+    query = "SELECT name FROM node_reports WHERE (report#>'{buffer,recall_bytes}')::bigint > 0"
+    wait_until(lambda: len(cluster.query_catalog(query)) == 2, description="the report of the pins")
+    time.sleep(1)  # The leader reads the reports periodically.
+    return request_id, paths
+
+
+@pytest.mark.settings(buffer_nodes=2, libraries=1, tape_copies=1, buffer_capacity_bytes=10_000_000)
+def test_file_above_the_recall_share_is_recalled_beside_pins(cluster):
+    archive_on_one_tape(cluster, {"/large": 8_000_000})
+    pin_new_files(cluster)
+    cluster.stage(["/large"])
+    cluster.wait_for_locality(["/large"], ["DISK_AND_TAPE"])
+
+
+@pytest.mark.settings(buffer_nodes=2, libraries=1, tape_copies=1, buffer_capacity_bytes=10_000_000)
+def test_small_recall_passes_a_file_that_does_not_fit(cluster):
+    def get_mount_count():
+        return cluster.query_catalog("SELECT pg_sequence_last_value(pg_get_serial_sequence('mounts', 'mount_id'))")
+
+    archive_on_one_tape(cluster, {"/large": 9_900_000, "/small": 1000})
+    request_id, paths = pin_new_files(cluster)
+    cluster.stage(["/large", "/small"])
+    cluster.wait_for_locality(["/small"], ["DISK_AND_TAPE"])
+    wait_until(lambda: not cluster.query_catalog("SELECT 1 FROM mounts"))
+    mount_count = get_mount_count()
+    time.sleep(3)  # Longer than a mount that finds no space.
+    assert (get_mount_count(), cluster.get_locality("/large")) == (mount_count, "TAPE")
+    cluster.release(request_id, paths)
+    cluster.wait_for_locality(["/large"], ["DISK_AND_TAPE"])
+
+
+@pytest.mark.settings(libraries=1, tape_copies=1, drives=1,
+                      drive_rate_bytes_per_s=1_000_000, tape_verify_interval_s=1000)
+def test_verification_finishes_although_it_is_preempted(cluster):
+    paths = [f"/data/{index}" for index in range(16)]
+    for path in paths:
+        cluster.write_file(path, bytes(250_000))
+    cluster.wait_until_archived(paths)
+    (tape_id,), = cluster.query_catalog(
+        "UPDATE tapes SET verified_at_s = 0, is_full = true WHERE live_file_count = 16 RETURNING tape_id")
+
+    def is_verified():
+        return cluster.query_catalog("SELECT verified_at_s > 0 FROM tapes WHERE tape_id = %s", tape_id)[0][0]
+
+    # A pass takes 4 s, and each put preempts it after about 1.5 s.
+    for index in range(12):
+        wait_until(lambda: is_verified() or cluster.query_catalog("SELECT 1 FROM mounts WHERE kind = 'verify'"))
+        if is_verified():
+            assert index > 0
+            return
+        time.sleep(1.5)
+        check_archiving(cluster, f"/new/{index}")
+    pytest.fail("12 verify mounts did not finish the tape")

@@ -7,7 +7,7 @@ DECLARE
   -- Arguments: the projection, the sign and the transition table.
   append_deltas text := 'INSERT INTO queue_deltas
     SELECT kind, key, user_name, %2$s count(*), %2$s sum(size), min(at_s), max(size), min(position), max(position),
-           min(file_count)
+           min(file_count), min(size)
     FROM (SELECT %1$s FROM %3$s) jobs (kind, key, user_name, size, at_s, position, file_count)
     WHERE kind IS NOT NULL GROUP BY kind, key, user_name;';
 BEGIN

@@ -37,7 +37,7 @@ DECLARE
   mount mounts := (SELECT mounts FROM mounts WHERE tape_id = job.tape_id);
   drive text := (SELECT name FROM drives WHERE drive_id = mount.drive_id);
   usable_drive_ids int[] := ARRAY(SELECT drive_id FROM drive_states WHERE library_id = tape.library_id AND state = 'up');
-  space_key text := CASE job.user_name WHEN '' THEN 'max_repack_file_bytes' ELSE 'max_recall_file_bytes' END;
+  space_class text := CASE job.user_name WHEN '' THEN 'repack' ELSE 'recall' END;
 BEGIN
   RETURN CASE
     WHEN tape.is_disabled THEN describe_wait('tape_disabled', 'tape %s is disabled; see `fta tape enable`', tape.name)
@@ -46,7 +46,10 @@ BEGIN
     WHEN job.user_name = ANY ((SELECT blocked_users FROM scheduler_state)::text[])
     THEN describe_wait('user_blocked', 'the pins of %s fill that user''s share of the buffer; release files that have been read', job.user_name)
     WHEN (SELECT true FROM node_reports
-          WHERE is_alive AND is_ready AND NOT is_draining AND (report->'buffer'->space_key)::bigint >= job.size LIMIT 1) IS NULL
+          WHERE is_alive AND is_ready AND NOT is_draining
+                AND (job.size <= (report->'buffer'->format('max_%s_file_bytes', space_class))::bigint
+                     OR job.size BETWEEN (report->'buffer'->format('%s_limit_bytes', space_class))::bigint + 1
+                                         AND (report->'buffer'->format('max_oversize_%s_bytes', space_class))::bigint) LIMIT 1) IS NULL
          AND mount.kind IS DISTINCT FROM 'read'
     THEN describe_wait('no_buffer_space', 'no buffer node has space for it until pins are released or files are archived')
     WHEN mount.kind = 'read' THEN describe_wait(

@@ -107,11 +107,18 @@ BEGIN
                    tail_since_s = CASE WHEN NOT (request->'is_tail_erased')::boolean THEN tail_since_s END,
                    oldest_delete_at_s = CASE WHEN NOT (request->'is_tail_erased')::boolean OR dead_bytes > 0 THEN oldest_delete_at_s END,
                    verified_at_s = CASE WHEN (request->'is_verified')::boolean THEN get_time() ELSE verified_at_s END,
+                   verify_position = CASE WHEN (request->'is_verified')::boolean THEN 0
+                                          ELSE greatest(verify_position, (request->'verify_position')::bigint) END,
                    retry_at_s = CASE WHEN has_failed THEN get_time() + (request->'retry_delay_s')::float8 END,
                    failed_at_s = CASE WHEN has_failed THEN get_time() END,
                    failed_load_count = CASE WHEN mount.has_begun THEN 0 ELSE failed_load_count + has_failed::int END,
                    failed_drive_id = CASE WHEN has_failed THEN mount.drive_id END
   WHERE tape_id = mount.tape_id AND mount.kind <> 'unload';
+  IF mount.kind = 'read' THEN  -- The smallest file of a queue that remains may have been read.
+    INSERT INTO queue_deltas
+    SELECT kind, key, user_name, 0, 0, oldest_at_s, max_file_bytes, min_position, max_position, min_request_file_count, -1
+    FROM queue_summaries WHERE kind = 'recall' AND key = mount.tape_id AND min_file_bytes < max_file_bytes;
+  END IF;
   PERFORM store_drive_status(request->'status');
   RETURN '{}';
 END $$;

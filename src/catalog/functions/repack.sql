@@ -72,7 +72,8 @@ BEGIN
   -- The gaps between the live segments, less the label, bound the dead bytes that remain. The rest is now a tail.
   UPDATE tapes SET generation = generation + 1, truncated_lengths = truncated_lengths || new_end_position,
                    end_position = new_end_position, last_file_id = last_segment.file_id, intact_length = NULL,
-                   has_salvageable_data = false, is_full = false, verified_at_s = 0, tail_since_s = coalesce(tail_since_s, get_time()),
+                   has_salvageable_data = false, is_full = false, verified_at_s = 0, verify_position = 0,
+                   tail_since_s = coalesce(tail_since_s, get_time()),
                    dead_bytes = least(dead_bytes, greatest(0, new_end_position - 100
                                                               - (SELECT sum(length) FROM segments WHERE tape_id = tape.tape_id)))
   WHERE tape_id = tape.tape_id;
@@ -92,7 +93,7 @@ BEGIN
   tape_ids := ARRAY(SELECT id FROM unnest(tape_ids) id WHERE (SELECT true FROM mounts WHERE tape_id = id) IS NULL);
   -- The dead bytes and their age stay until the relabel is recorded.
   UPDATE tapes SET generation = generation + 1, truncated_lengths = '{}', end_position = 0, last_file_id = NULL, is_scratch = true,
-                   is_full = false, is_repacking = false, intact_length = NULL, has_salvageable_data = false
+                   is_full = false, is_repacking = false, intact_length = NULL, has_salvageable_data = false, verify_position = 0
   WHERE tape_id = ANY (tape_ids) AND (SELECT true FROM segments WHERE tape_id = tapes.tape_id LIMIT 1) IS NULL;
   GET DIAGNOSTICS reclaimed_count = ROW_COUNT;
   RETURN make_item_count(reclaimed_count + (SELECT count(*) FILTER (WHERE truncate_tape(tapes)) FROM tapes WHERE tape_id = ANY (tape_ids)));

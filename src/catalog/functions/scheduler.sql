@@ -9,7 +9,7 @@ BEGIN
   WITH deltas AS (DELETE FROM queue_deltas WHERE kind > '' RETURNING *), folded AS (
     INSERT INTO queue_summaries AS old
     SELECT kind, key, user_name, sum(job_count), sum(byte_count), min(oldest_at_s), max(max_file_bytes), min(min_position),
-           max(max_position), min(min_request_file_count)
+           max(max_position), min(min_request_file_count), min(min_file_bytes)
     FROM deltas GROUP BY kind, key, user_name
     ON CONFLICT (kind, key, user_name) DO UPDATE
     SET job_count = old.job_count + excluded.job_count, byte_count = old.byte_count + excluded.byte_count,
@@ -17,12 +17,20 @@ BEGIN
         max_file_bytes = greatest(old.max_file_bytes, excluded.max_file_bytes),
         min_position = least(old.min_position, excluded.min_position),
         max_position = greatest(old.max_position, excluded.max_position),
-        min_request_file_count = least(old.min_request_file_count, excluded.min_request_file_count)
+        min_request_file_count = least(old.min_request_file_count, excluded.min_request_file_count),
+        min_file_bytes = least(old.min_file_bytes, excluded.min_file_bytes)
     RETURNING old AS summary)
   SELECT coalesce(array_agg(folded.summary), '{}') INTO changed FROM folded;
-  FOREACH summary IN ARRAY changed LOOP
-    CONTINUE WHEN summary.job_count <> 0;
-    DELETE FROM queue_summaries WHERE kind = summary.kind AND key = summary.key AND user_name = summary.user_name;
+  FOR summary_index IN 1..cardinality(changed) LOOP
+    summary := changed[summary_index];
+    IF summary.job_count = 0 THEN
+      DELETE FROM queue_summaries WHERE kind = summary.kind AND key = summary.key AND user_name = summary.user_name;
+    ELSIF summary.min_file_bytes < 0 THEN
+      UPDATE queue_summaries SET min_file_bytes = (SELECT coalesce(min(size), 0) FROM recall_jobs job
+                                                   WHERE tape_id = summary.key::int AND job.user_name || '' = summary.user_name)
+      WHERE kind = summary.kind AND key = summary.key AND user_name = summary.user_name RETURNING * INTO summary;
+      changed[summary_index] := summary;
+    END IF;
   END LOOP;
   RETURN changed;
 END $$;
@@ -64,6 +72,7 @@ BEGIN
     'tick', new_tick, 'is_snapshot', is_snapshot, 'now_s', get_time(), 'purge_lag_s', get_purge_lag(),
     'queues', ARRAY(SELECT queue FROM (
       SELECT kind, key, user_name "user", job_count, byte_count, max_file_bytes, min_position, max_position, min_request_file_count,
+             min_file_bytes,
              CASE WHEN kind IN ('archive', 'repack_archive') THEN coalesce(get_oldest_archive_time(key::int, kind = 'repack_archive'), get_time())
                   ELSE oldest_at_s END oldest_at_s
       FROM unnest(summaries)) queue),

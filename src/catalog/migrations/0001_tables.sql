@@ -183,7 +183,8 @@ CREATE TABLE tapes (
   failed_at_s float8,
   failed_drive_id int,
   failed_load_count int NOT NULL DEFAULT 0,  -- Consecutive mounts that failed before they began.
-  verified_at_s float8 NOT NULL DEFAULT 0
+  verified_at_s float8 NOT NULL DEFAULT 0,
+  verify_position bigint NOT NULL DEFAULT 0
 ) WITH (fillfactor = 50);
 CREATE INDEX ON tapes (failed_at_s) WHERE failed_at_s IS NOT NULL;
 
@@ -326,6 +327,7 @@ CREATE TABLE queue_summaries (
   min_position bigint,
   max_position bigint,
   min_request_file_count bigint,
+  min_file_bytes bigint,  -- A delta with -1 makes the leader recompute it.
   PRIMARY KEY (kind, key, user_name)
 ) WITH (fillfactor = 50);
 CREATE TABLE queue_deltas (LIKE queue_summaries);
