@@ -64,7 +64,7 @@ void evaluate_gates(bool has_faults, double reclaim_deadline_s, Report& report) 
   check_limit("archive_wait_p99_s", report.archive_wait_p99_s, 30 + allowance_s);
   check_limit("interactive_wait_p99_s", report.interactive_wait_p99_s, 45 + allowance_s);
   check_limit("campaign_wait_p99_s", report.campaign_wait_p99_s, 150 + allowance_s);
-  check_limit("delete_latency_max_s", report.delete_latency_max_s, 10 + allowance_s);
+  if (report.delete_latency_max_s) check_limit("delete_latency_max_s", *report.delete_latency_max_s, 10 + allowance_s);
   if (report.reclaim_delay_max_s) check_limit("reclaim_delay_max_s", *report.reclaim_delay_max_s, reclaim_deadline_s);
   report.meets_gates = report.missed_gates.empty();
 }
@@ -88,14 +88,16 @@ std::string format_summary(const Report& report) {
   add_row("Interactive wait",
           fmt::format("p50 {:.1f} s, p99 {:.1f} s", report.interactive_wait_p50_s, report.interactive_wait_p99_s));
   add_row("Campaign wait", fmt::format("p99 {:.1f} s", report.campaign_wait_p99_s));
-  add_row("Delete latency", fmt::format("max {:.3f} s", report.delete_latency_max_s));
+  add_row("Delete latency",
+          report.delete_latency_max_s ? fmt::format("max {:.3f} s", *report.delete_latency_max_s) : "not measured");
   add_row("Tape", fmt::format("{:.1f} MB archived, {:.1f} MB read, {} mounts", to_megabytes(report.archived_bytes),
                               to_megabytes(report.tape_read_bytes), report.mount_count));
   add_row("Reclaim",
           fmt::format("{:.1f} MB dead when the timed part ended; {}", to_megabytes(report.dead_bytes),
                       report.reclaim_delay_max_s ? fmt::format("longest delay {:.1f} s", *report.reclaim_delay_max_s)
                                                  : "not awaited, so these figures leave out that repack work"));
-  add_row("Gates", report.meets_gates ? "met" : fmt::format("missed: {}", fmt::join(report.missed_gates, ", ")));
+  add_row("Gates", (report.meets_gates ? "met" : fmt::format("missed: {}", fmt::join(report.missed_gates, ", "))) +
+                       (report.delete_latency_max_s ? "" : "; delete latency is not checked"));
   return text;
 }
 

@@ -47,7 +47,7 @@ struct Report {
   double interactive_wait_p99_s = 0;
   double campaign_wait_p99_s = 0;
   double put_latency_p99_s = 0;
-  double delete_latency_max_s = 0;
+  std::optional<double> delete_latency_max_s;
   std::optional<double> reclaim_delay_max_s;
   int64_t dead_bytes = 0;
   int64_t archived_bytes = 0;
@@ -71,7 +71,7 @@ double compute_percentile(std::vector<double> samples, int percent);
 // Sets the percentiles and maxima of `report`, and their sample counts.
 void summarize_waits(const WaitSamples& samples, Report& report);
 
-// Sets meets_gates and missed_gates from the other fields. The reclaim gate applies if reclaim_delay_max_s is set.
+// Sets meets_gates and missed_gates from the other fields. A figure that is not set has no gate.
 void evaluate_gates(bool has_faults, double reclaim_deadline_s, Report& report);
 
 // Returns indented JSON with decimal fractions, and a final newline.

@@ -32,21 +32,21 @@ TEST(Report, RecallWaitsAreSplitByUser) {
 }
 
 TEST(Report, EachGateHoldsAtItsLimitAndFailsAboveIt) {
-  const std::vector<std::pair<double Report::*, double>> limits = {{&Report::put_latency_p99_s, 1},
-                                                                   {&Report::archive_wait_p99_s, 30},
-                                                                   {&Report::interactive_wait_p99_s, 45},
-                                                                   {&Report::campaign_wait_p99_s, 150},
-                                                                   {&Report::delete_latency_max_s, 10}};
-  for (const auto& [field, limit_s] : limits) {
+  const auto check_gate = [](auto field, double limit_s) {
     for (const bool has_faults : {false, true}) {
       for (const double excess_s : {0.0, 0.01}) {
         Report report;
         report.*field = limit_s + (has_faults ? 20 : 0) + excess_s;
         evaluate_gates(has_faults, 600, report);
-        EXPECT_EQ(report.meets_gates, excess_s == 0) << report.*field;
+        EXPECT_EQ(report.meets_gates, excess_s == 0) << limit_s;
       }
     }
-  }
+  };
+  check_gate(&Report::put_latency_p99_s, 1);
+  check_gate(&Report::archive_wait_p99_s, 30);
+  check_gate(&Report::interactive_wait_p99_s, 45);
+  check_gate(&Report::campaign_wait_p99_s, 150);
+  check_gate(&Report::delete_latency_max_s, 10);
 }
 
 TEST(Report, CountsAndReclaimDeadlineHaveNoFaultAllowance) {

@@ -56,6 +56,7 @@ class Simulation {
     }
     report.counts["decision_p99_us"] = bench::compute_percentile(decision_times_us_, 99);
     bench::summarize_waits(catalog_.waits, report);
+    report.delete_latency_max_s.reset();  // Deletes take no time in the model.
     bench::evaluate_gates(trace_.has_faults(), state_.settings.reclaim_deadline_s, report);
     return report;
   }

@@ -66,6 +66,13 @@ TEST(SimulationTest, AwaitsALongReclaimDeadlineOnlyOnRequest) {
               testing::Optional(testing::AllOf(testing::Gt(3600), testing::Le(100'000))));
 }
 
+TEST(SimulationTest, DoesNotReportTheDeleteLatencyGateAsMet) {
+  const auto report = simulate_lines(format_preloads(1, 1) + R"({"t":1,"op":"delete","user":"u","paths":["/old/0"]})");
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_EQ(report->delete_latency_max_s, std::nullopt);
+  EXPECT_THAT(bench::format_summary(*report), testing::HasSubstr("delete latency is not checked"));
+}
+
 TEST(SimulationTest, DelaysRecallsBeforeRefusingPutsWhileDrivesAreDown) {
   // The 8 remaining drives can drain the ingest only if they serve few of the recalls.
   std::string lines = format_preloads(100, 3) + R"({"t":0,"op":"set_drives_up","count":8})"
