@@ -57,6 +57,12 @@ struct DriveInfo {
   FTA_FIELDS(DriveInfo, drive_id, library_id, is_usable, loaded_tape_id, head_position, activity, mount)
 };
 
+struct PoolName {
+  PoolId pool_id;
+  std::string name;
+  FTA_FIELDS(PoolName, pool_id, name)
+};
+
 struct SchedulerView {
   int64_t tick = 0;
   bool is_snapshot = false;  // If false, `tapes` and `queues` hold only those that changed since last_tick.
@@ -64,8 +70,9 @@ struct SchedulerView {
   std::vector<DriveInfo> drives;  // Always complete.
   std::vector<TapeInfo> tapes;
   std::vector<QueueSummary> queues;
-  double purge_lag_s = 0;  // The age of the delete that the purge is working on, or zero.
-  FTA_FIELDS(SchedulerView, tick, is_snapshot, now_s, drives, tapes, queues, purge_lag_s)
+  double purge_lag_s = 0;       // The age of the delete that the purge is working on, or zero.
+  std::vector<PoolName> pools;  // Always complete.
+  FTA_FIELDS(SchedulerView, tick, is_snapshot, now_s, drives, tapes, queues, purge_lag_s, pools)
 };
 
 // Folds the writers' deltas into the summaries. Returns a snapshot unless `last_tick` is the latest tick. Call it

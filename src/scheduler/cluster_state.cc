@@ -91,6 +91,9 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
   }
   for (const catalog::TapeInfo& tape : view.tapes) apply_tape(tape, rate_weight);
   for (const QueueSummary& queue : view.queues) apply_queue(queue, rate_weight);
+  for (catalog::PoolName& pool : view.pools) {
+    if (const auto entry = pools.find(pool.pool_id); entry != pools.end()) entry->second.name = std::move(pool.name);
+  }
   apply_drives(std::move(view.drives));
   user_drive_count = std::lerp(count_user_drives(), user_drive_count, view.is_snapshot ? 0 : std::pow(decay, 0.25));
 }

@@ -46,6 +46,7 @@ struct WriteTimes {
 };
 
 struct PoolState {
+  std::string name;
   QueueSummary ingest_queue;
   QueueSummary repack_queue;
   int64_t held_bytes = 0;

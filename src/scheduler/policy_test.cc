@@ -91,8 +91,9 @@ TEST_F(PolicyTest, KeepsTheSpareTapeForRepack) {
   add_written_tape();
   add_scratch_tapes(1);
   add_queue(QueueKind::archive, 1, "", 5);
+  view.pools = {{PoolId{1}, "raw"}};
   EXPECT_THAT(decide_mounts().mounts, IsEmpty());
-  EXPECT_THAT(alarms, Contains(HasSubstr("no scratch tape")));
+  EXPECT_THAT(alarms, Contains(HasSubstr("pool raw has no scratch tape")));
   add_queue(QueueKind::repack_archive, 1, "", 5);
   EXPECT_THAT(decide_mounts().mounts, ElementsAre(testing::Field(&catalog::MountDecision::is_repack, true)));
 }

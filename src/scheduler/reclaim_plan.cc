@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scheduler/pool_space.h"
+#include "scheduler/verify_selection.h"
+
 namespace fta::scheduler {
 namespace {
 
@@ -29,27 +32,8 @@ bool needs_erase(const TapeState& tape) {
 
 bool needs_repack(const TapeState& tape) { return !tape.is_scratch && (tape.dead_bytes > 0 || tape.is_repacking); }
 
-bool needs_verify(const ClusterState& state, const TapeState& tape) {
-  const double interval_s = state.settings.tape_verify_interval_s;
-  return interval_s > 0 && tape.live_file_count > 0 && !tape.is_repacking && !tape.intact_length &&
-         state.get_age_s(tape.verified_at_s) >= interval_s;
-}
-
 double get_dead_ratio(const TapeState& tape) {
   return 1.0 * tape.dead_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
-}
-
-// The tape space that the live files need, with their share of the framing.
-int64_t get_live_length(const TapeState& tape) {
-  const double live_ratio = 1.0 * tape.live_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
-  return std::max<int64_t>(tape.live_bytes, live_ratio * tape.end_position);
-}
-
-// The space that a repack can count on. An ingest mount can fill its tape.
-int64_t get_repack_target_bytes(const TapeState& tape) {
-  const bool has_ingest =
-      tape.has_mount() && tape.drive->mount->kind == MountKind::write && !tape.drive->mount->is_repack;
-  return tape.is_appendable() && !has_ingest ? tape.get_free_bytes() : 0;
 }
 
 double get_live_s(const ClusterState& state, const TapeState& tape) {
@@ -154,14 +138,6 @@ class RepackStarter {
   int started_copy_count_ = 0;  // Of last_tape_, itself included.
 };
 
-bool is_exhausted(const PoolSpace& space) {
-  return space.scratch_count <= space.spare_count || space.free_bytes - space.reserved_bytes < space.max_scratch_bytes;
-}
-
-bool is_low_on_scratch(const PoolSpace& space) {
-  return space.scratch_count <= 2 * space.spare_count || is_exhausted(space);
-}
-
 // Starts, most dead first, the repacks that a short pool needs, and the cheap ones while drives are idle.
 void start_early_repacks(const ClusterState& state, const std::vector<ReclaimTask>& tasks, const ReclaimPlan& plan,
                          RepackStarter& starter) {
@@ -201,53 +177,7 @@ void add_deadline_alarm(const ClusterState& state, const std::vector<ReclaimTask
   }
 }
 
-// The least recently verified tapes, a few at a time.
-std::vector<TapeId> select_verify_tapes(const ClusterState& state) {
-  std::vector<std::tuple<bool, double, TapeId>> due_tapes;
-  for (const auto& [tape_id, tape] : state.tapes) {
-    if (!needs_verify(state, tape) || !state.is_mountable(tape)) continue;
-    const bool is_running = tape.has_mount() && tape.drive->mount->kind == MountKind::verify;
-    if (is_running || !tape.has_mount()) due_tapes.emplace_back(!is_running, tape.verified_at_s, tape_id);
-  }
-  std::ranges::sort(due_tapes);
-  due_tapes.resize(std::min<size_t>(due_tapes.size(), 1 + state.usable_drive_count / 20));
-  std::vector<TapeId> tape_ids;
-  tape_ids.reserve(due_tapes.size());
-  for (const auto& due_tape : due_tapes) tape_ids.push_back(std::get<TapeId>(due_tape));
-  return tape_ids;
-}
-
 }  // namespace
-
-PoolSpace measure_pool_space(const PoolState& pool) {
-  PoolSpace space;
-  int64_t total_bytes = 0;
-  int64_t returning_bytes = 0;  // The capacity that the running repacks will free.
-  for (const TapeState* tape : pool.tapes) {
-    space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
-    total_bytes += tape->capacity_bytes;
-    space.has_repack_mount |= tape->has_mount() && tape->drive->mount->is_repack;
-    space.detached_bytes += tape->detached_bytes;
-    space.repacking_bytes += tape->detached_bytes;
-    if (tape->is_repacking && !tape->is_disabled) {
-      returning_bytes += tape->capacity_bytes;
-      ++space.repacking_count;
-      space.repacking_bytes += get_live_length(*tape);
-    }
-    if (!tape->is_appendable()) continue;
-    space.free_bytes += get_repack_target_bytes(*tape);
-    if (!tape->is_scratch || (tape->has_mount() && tape->drive->mount->kind == MountKind::write)) continue;
-    ++space.scratch_count;
-    space.max_scratch_bytes = std::max(space.max_scratch_bytes, tape->capacity_bytes);
-  }
-  const int64_t needed_count =
-      (space.repacking_bytes + space.max_capacity_bytes - 1) / std::max<int64_t>(1, space.max_capacity_bytes);
-  const int64_t tape_count = pool.tapes.size();
-  space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / 200, needed_count);
-  const int64_t next_repack_bytes = std::min(space.max_capacity_bytes, total_bytes - space.max_capacity_bytes);
-  space.reserved_bytes = space.repacking_bytes + std::max<int64_t>(0, next_repack_bytes - returning_bytes);
-  return space;
-}
 
 bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles) {
   if (tape.is_scratch) return true;
@@ -277,7 +207,7 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     if (space.free_bytes < space.reserved_bytes) plan.overcommitted_pool_ids.insert(pool_id);
     if (!is_exhausted(space)) continue;
     plan.exhausted_pool_ids.insert(pool_id);
-    plan.alarms.push_back(fmt::format("pool {} has no scratch tape for new files ({} held back for repack)", pool_id,
+    plan.alarms.push_back(fmt::format("pool {} has no scratch tape for new files ({} held back for repack)", pool.name,
                                       space.scratch_count));
   }
   const std::vector<ReclaimTask> tasks = list_reclaim_tasks(state);

@@ -5,23 +5,6 @@
 
 namespace fta::scheduler {
 
-struct PoolSpace {
-  int scratch_count = 0;  // Less those that have a write mount.
-  int spare_count = 0;    // How many scratch tapes only repack may take.
-  int repacking_count = 0;
-  int64_t max_capacity_bytes = 0;
-  int64_t max_scratch_bytes = 0;
-  int64_t free_bytes = 0;       // Without the tapes that have an ingest mount.
-  int64_t repacking_bytes = 0;  // The tape space that the running repacks and the detached copies still need.
-  int64_t detached_bytes = 0;   // The part for the detached copies, which can wait indefinitely for a source.
-  bool has_repack_mount = false;
-  // The part of free_bytes that ingest must leave, so that those finish and any tape can be repacked afterwards.
-  // spare_count alone does not ensure this: a spare can be small, disabled, or partly used by a repair.
-  int64_t reserved_bytes = 0;
-};
-
-PoolSpace measure_pool_space(const PoolState& pool);
-
 // False if, after `write_cycles` more of writing, the tape would hold more than one drive can read back in time for the
 // reclaim deadline of its oldest delete, or of a delete now.
 bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles);

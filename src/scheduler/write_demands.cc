@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "scheduler/pool_space.h"
+
 namespace fta::scheduler {
 namespace {
 

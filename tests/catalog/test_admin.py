@@ -29,11 +29,16 @@ def test_counters_outlive_their_incarnation(catalog):
     assert catalog.require("get_status")["tape"]["mount_count"] == 12
 
 
+def test_scheduler_view_names_the_pools(catalog):
+    pools = catalog.require("get_scheduler_view", term=catalog.term, last_tick=0)["pools"]
+    assert {pool["pool_id"]: pool["name"] for pool in pools} == {1: "pool-0", 2: "pool-1"}
+
+
 def test_archive_explanations(catalog):
     file_id = catalog.put("/a")
     catalog.require("set_tapes_disabled", names=["L1-000001", "L1-000002", "L1-000003"], is_disabled=True)
     assert get_wait_codes(catalog, "/a") == ["queued", "no_tape"]
-    catalog.require("send_heartbeat", **catalog.servers[0], report={"alarms": ["pool 1 has no scratch tape"]})
+    catalog.require("send_heartbeat", **catalog.servers[0], report={"alarms": ["pool pool-0 has no scratch tape"]})
     assert catalog.require("explain_file", path="/a")[0]["detail"].endswith("; pool pool-0 has no scratch tape")
     mount = catalog.mount(1, "write")
     catalog.claim(mount)

@@ -66,13 +66,10 @@ BEGIN
     FROM pools LEFT JOIN totals USING (pool_id));
 END $$;
 
--- The scheduler knows pools only by id, so a message that starts with "pool ID " gets the pool's name instead.
 CREATE FUNCTION get_alarms(member_names text[] DEFAULT '{}') RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_agg(alarm ORDER BY source, message) FROM (
-    SELECT name source, coalesce((SELECT regexp_replace(message, '\d+', name) FROM pools
-                                  WHERE starts_with(message, format('pool %s ', pool_id))), message) message
-    FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
+    SELECT name source, message FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
     UNION ALL SELECT name, 'the node is down' FROM nodes WHERE NOT (is_alive OR is_draining OR is_removed)
     UNION ALL SELECT 'cluster', format('%s of %s catalog members replicate; see `fta cluster status` on their machines',
                                        count(DISTINCT application_name) + 1, cardinality(member_names))

@@ -77,6 +77,7 @@ BEGIN
                   ELSE oldest_at_s END oldest_at_s
       FROM unnest(summaries)) queue),
     'tapes', ARRAY(SELECT tapes FROM tapes WHERE tape_id = ANY (tape_ids)),
+    'pools', ARRAY(SELECT pools FROM pools),
     'drives', ARRAY(SELECT drive FROM (
       SELECT drive_id, library_id, activity, head_position, is_up AND NOT is_faulty AND node_id = ANY (live_node_ids) is_usable,
              CASE WHEN node_id = ANY (live_node_ids) THEN loaded_tape_id END loaded_tape_id,

@@ -1,0 +1,56 @@
+#include "scheduler/pool_space.h"
+
+#include <algorithm>
+
+namespace fta::scheduler {
+
+PoolSpace measure_pool_space(const PoolState& pool) {
+  PoolSpace space;
+  int64_t total_bytes = 0;
+  int64_t returning_bytes = 0;  // The capacity that the running repacks will free.
+  for (const TapeState* tape : pool.tapes) {
+    space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
+    total_bytes += tape->capacity_bytes;
+    space.has_repack_mount |= tape->has_mount() && tape->drive->mount->is_repack;
+    space.detached_bytes += tape->detached_bytes;
+    space.repacking_bytes += tape->detached_bytes;
+    if (tape->is_repacking && !tape->is_disabled) {
+      returning_bytes += tape->capacity_bytes;
+      ++space.repacking_count;
+      space.repacking_bytes += get_live_length(*tape);
+    }
+    if (!tape->is_appendable()) continue;
+    space.free_bytes += get_repack_target_bytes(*tape);
+    if (!tape->is_scratch || (tape->has_mount() && tape->drive->mount->kind == MountKind::write)) continue;
+    ++space.scratch_count;
+    space.max_scratch_bytes = std::max(space.max_scratch_bytes, tape->capacity_bytes);
+  }
+  const int64_t needed_count =
+      (space.repacking_bytes + space.max_capacity_bytes - 1) / std::max<int64_t>(1, space.max_capacity_bytes);
+  const int64_t tape_count = pool.tapes.size();
+  space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / 200, needed_count);
+  const int64_t next_repack_bytes = std::min(space.max_capacity_bytes, total_bytes - space.max_capacity_bytes);
+  space.reserved_bytes = space.repacking_bytes + std::max<int64_t>(0, next_repack_bytes - returning_bytes);
+  return space;
+}
+
+bool is_exhausted(const PoolSpace& space) {
+  return space.scratch_count <= space.spare_count || space.free_bytes - space.reserved_bytes < space.max_scratch_bytes;
+}
+
+bool is_low_on_scratch(const PoolSpace& space) {
+  return space.scratch_count <= 2 * space.spare_count || is_exhausted(space);
+}
+
+int64_t get_live_length(const TapeState& tape) {
+  const double live_ratio = 1.0 * tape.live_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
+  return std::max<int64_t>(tape.live_bytes, live_ratio * tape.end_position);
+}
+
+int64_t get_repack_target_bytes(const TapeState& tape) {
+  const bool has_ingest =
+      tape.has_mount() && tape.drive->mount->kind == MountKind::write && !tape.drive->mount->is_repack;
+  return tape.is_appendable() && !has_ingest ? tape.get_free_bytes() : 0;
+}
+
+}  // namespace fta::scheduler
