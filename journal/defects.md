@@ -127,7 +127,7 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | `fta status` takes 1 to 2 s after 100,000 process starts | It summed the counters of every incarnation | Each incarnation carries the sums of its predecessors | `test_counters_outlive_their_incarnation` |
 | A removed buffer node is probed until the prober restarts (by reading) | Only an answer ended the probes | So does its removal | `ForgetsAnUnresponsiveNodeThatWasRemoved` |
 | A short tape in a full pool waits for an operator | See [lost-tapes.md](lost-tapes.md) | There | `test_short_tape_keeps_its_intact_prefix_and_takes_its_own_lost_copies` |
-| With a few pins on each node, an 80 MB and a 1 kB file of one tape wait with idle drives and free space | The policy compared a queue's mean file size with a figure that left out the files above the class limit, which the ledger admits | Nodes report that size range too, and the policy tests the smallest file. That minimum is recomputed after each read mount, or the tape would be mounted repeatedly for the rest. Repack uses the same rule | `test_small_recall_passes_a_file_that_does_not_fit`, `test_file_above_the_recall_share_is_recalled_beside_pins`, `MountsATapeOnlyIfItsSmallestQueuedFileFits` |
+| With a few pins on each node, an 80 MB and a 1 kB file of one tape wait with idle drives and free space | The policy compared a queue's mean file size with a figure that left out the files above the class limit, which the ledger admits | Nodes report that size range too, and the policy tests the smallest file. That minimum is recomputed after each read mount, or the tape would be mounted repeatedly for the rest. Repack uses the same rule. The simulated lab's day is unchanged, except with the 600 s deadline: one of five seeds at load 3 differs (campaign p99 108 to 112 s, 1% more mounts), as does the one run at load 5 | `test_small_recall_passes_a_file_that_does_not_fit`, `test_file_above_the_recall_share_is_recalled_beside_pins`, `MountsATapeOnlyIfItsSmallestQueuedFileFits` |
 | With one drive and a PUT every 20 s, verification reads 438 MB of a 100 MB tape and does not finish | Each preempted pass restarted at position 0 | The catalog stores the position | `test_verification_finishes_although_it_is_preempted`, `test_verify_position_lasts_until_it_is_reset` |
 | About 160 unmountable tapes whose files have no other usable copy keep the recalls of higher tape ids from being rerouted | Each tick took the first four due tapes in id order | It takes the least recently rerouted, and the leader shuffles a batch that its deadline can cut short | `ReroutesEveryUnusableTapeAlthoughNoQueueMoves` |
 | The AddressSanitizer build fails | A false warning of GCC 12 in `std::regex` | No regular expression | |
