@@ -33,6 +33,7 @@ struct TapeInfo {
   int64_t live_bytes = 0;
   int64_t dead_bytes = 0;      // Payload of deleted and rewritten files, until the relabel is recorded.
   int64_t detached_bytes = 0;  // Payload of lost copies that no longer occupy it, and await a rewrite in its pool.
+  int64_t max_file_bytes = 0;  // The largest file that it has ever held.
   bool is_scratch = false;     // This generation has no segment.
   bool is_full = false;
   bool is_repacking = false;
@@ -45,8 +46,8 @@ struct TapeInfo {
   double verified_at_s = 0;                  // Or when it was labelled.
   int64_t verify_position = 0;               // Where an interrupted verification resumes.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths, end_position,
-             live_file_count, live_bytes, dead_bytes, detached_bytes, is_scratch, is_full, is_repacking, is_disabled,
-             intact_length, oldest_delete_at_s, tail_since_s, retry_at_s, failed_drive_id, verified_at_s,
+             live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes, is_scratch, is_full, is_repacking,
+             is_disabled, intact_length, oldest_delete_at_s, tail_since_s, retry_at_s, failed_drive_id, verified_at_s,
              verify_position)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }

@@ -346,6 +346,37 @@ TEST_F(PolicyTest, RepacksInTheSpaceThatDetachedCopiesLeave) {
   EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(1));
 }
 
+TEST_F(PolicyTest, LeavesOneFileOfEachTargetTapeAsMarginBesideDetachedCopies) {
+  add_drives(16);
+  catalog::TapeInfo& tape = add_written_tape();
+  delete_bytes(tape, 0.3, settings.reclaim_deadline_s);
+  tape.detached_bytes = 22 * tape.capacity_bytes / 10;
+  tape.max_file_bytes = tape.capacity_bytes / 10;
+  add_scratch_tapes(3);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+}
+
+TEST_F(PolicyTest, MergesPartlyWrittenTapesBeforeARepackThatMayNotFit) {
+  add_drives(16);
+  catalog::TapeInfo& tape = add_written_tape();
+  delete_bytes(tape, 0.01, settings.reclaim_deadline_s);
+  tape.max_file_bytes = tape.capacity_bytes / 3;
+  add_written_tape(0.59);
+  const TapeId shortest_id = add_written_tape(0.39).tape_id;
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(shortest_id));
+}
+
+TEST_F(PolicyTest, StartsTheSmallestRepackThatMayFitIfNoneIsCertain) {
+  add_drives(16);
+  delete_bytes(add_written_tape(), 0.2, settings.reclaim_deadline_s);
+  catalog::TapeInfo& tape = add_written_tape();
+  delete_bytes(tape, 0.4, settings.reclaim_deadline_s);
+  tape.max_file_bytes = tape.capacity_bytes / 3;
+  const TapeId smallest_id = tape.tape_id;
+  for (int index = 0; index < 3; ++index) add_written_tape(0.7);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(smallest_id));
+}
+
 TEST_F(PolicyTest, StartsNoRepackOnTheOnlyTapeWhileCopiesAreRewrittenToIt) {
   add_drives(16);
   delete_bytes(add_written_tape(), 0.5, settings.reclaim_deadline_s);

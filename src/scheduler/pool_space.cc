@@ -4,12 +4,24 @@
 
 namespace fta::scheduler {
 
+int64_t get_live_length(const TapeState& tape) {
+  const double live_ratio = 1.0 * tape.live_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
+  return std::max<int64_t>(tape.live_bytes, live_ratio * tape.end_position);
+}
+
+int64_t get_repack_target_bytes(const TapeState& tape) {
+  const bool has_ingest =
+      tape.has_mount() && tape.drive->mount->kind == MountKind::write && !tape.drive->mount->is_repack;
+  return tape.is_appendable() && !has_ingest ? tape.get_free_bytes() : 0;
+}
+
 PoolSpace measure_pool_space(const PoolState& pool) {
   PoolSpace space;
   int64_t total_bytes = 0;
   int64_t returning_bytes = 0;  // The capacity that the running repacks will free.
   for (const TapeState* tape : pool.tapes) {
     space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
+    space.max_file_bytes = std::max(space.max_file_bytes, tape->max_file_bytes);
     total_bytes += tape->capacity_bytes;
     space.has_repack_mount |= tape->has_mount() && tape->drive->mount->is_repack;
     space.detached_bytes += tape->detached_bytes;
@@ -20,13 +32,19 @@ PoolSpace measure_pool_space(const PoolState& pool) {
       space.repacking_bytes += get_live_length(*tape);
     }
     if (!tape->is_appendable()) continue;
-    space.free_bytes += get_repack_target_bytes(*tape);
+    const int64_t free_bytes = get_repack_target_bytes(*tape);
+    space.free_bytes += free_bytes;
+    space.partial_count += free_bytes > 0 && !tape->is_scratch;
+    auto& [first_bytes, second_bytes] = space.largest_free_bytes;
+    second_bytes = std::clamp(free_bytes, second_bytes, first_bytes);
+    first_bytes = std::max(first_bytes, free_bytes);
     if (!tape->is_scratch || (tape->has_mount() && tape->drive->mount->kind == MountKind::write)) continue;
     ++space.scratch_count;
     space.max_scratch_bytes = std::max(space.max_scratch_bytes, tape->capacity_bytes);
   }
-  const int64_t needed_count =
-      (space.repacking_bytes + space.max_capacity_bytes - 1) / std::max<int64_t>(1, space.max_capacity_bytes);
+  const int64_t tape_bytes = std::max<int64_t>(1, space.max_capacity_bytes);
+  const int64_t unused_end_bytes = space.repacking_bytes / tape_bytes * space.max_file_bytes;
+  const int64_t needed_count = (space.repacking_bytes + unused_end_bytes + tape_bytes - 1) / tape_bytes;
   const int64_t tape_count = pool.tapes.size();
   space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / 200, needed_count);
   const int64_t next_repack_bytes = std::min(space.max_capacity_bytes, total_bytes - space.max_capacity_bytes);
@@ -40,17 +58,6 @@ bool is_exhausted(const PoolSpace& space) {
 
 bool is_low_on_scratch(const PoolSpace& space) {
   return space.scratch_count <= 2 * space.spare_count || is_exhausted(space);
-}
-
-int64_t get_live_length(const TapeState& tape) {
-  const double live_ratio = 1.0 * tape.live_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
-  return std::max<int64_t>(tape.live_bytes, live_ratio * tape.end_position);
-}
-
-int64_t get_repack_target_bytes(const TapeState& tape) {
-  const bool has_ingest =
-      tape.has_mount() && tape.drive->mount->kind == MountKind::write && !tape.drive->mount->is_repack;
-  return tape.is_appendable() && !has_ingest ? tape.get_free_bytes() : 0;
 }
 
 }  // namespace fta::scheduler

@@ -1,5 +1,7 @@
-// Accounts for the tape space of a pool: what is free, and what ingest must leave for repack.
+// The space of a tape pool: what is free, and what repacks need of it.
 #pragma once
+
+#include <array>
 
 #include "scheduler/cluster_state.h"
 
@@ -11,7 +13,10 @@ struct PoolSpace {
   int repacking_count = 0;
   int64_t max_capacity_bytes = 0;
   int64_t max_scratch_bytes = 0;
-  int64_t free_bytes = 0;       // Without the tapes that have an ingest mount.
+  int64_t free_bytes = 0;                       // Without the tapes that have an ingest mount.
+  std::array<int64_t, 2> largest_free_bytes{};  // Of one tape, in descending order.
+  int64_t max_file_bytes = 0;
+  int partial_count = 0;        // Of the tapes in free_bytes, those that are not scratch.
   int64_t repacking_bytes = 0;  // The tape space that the running repacks and the detached copies still need.
   int64_t detached_bytes = 0;   // The part for the detached copies, which can wait indefinitely for a source.
   bool has_repack_mount = false;

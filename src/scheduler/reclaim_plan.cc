@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "scheduler/pool_space.h"
+#include "scheduler/repack_starter.h"
 #include "scheduler/verify_selection.h"
 
 namespace fta::scheduler {
@@ -29,8 +29,6 @@ bool needs_erase(const TapeState& tape) {
   return tape.is_scratch ? tape.dead_bytes > 0 || tape.tail_since_s
                          : tape.tail_since_s && !tape.is_repacking && !tape.intact_length;
 }
-
-bool needs_repack(const TapeState& tape) { return !tape.is_scratch && (tape.dead_bytes > 0 || tape.is_repacking); }
 
 double get_dead_ratio(const TapeState& tape) {
   return 1.0 * tape.dead_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
@@ -96,48 +94,6 @@ std::vector<ReclaimTask> list_reclaim_tasks(const ClusterState& state) {
   return tasks;
 }
 
-// Starts repacks within the space of their pools, and limits how many run at once.
-class RepackStarter {
- public:
-  RepackStarter(const ClusterState& state, ReclaimPlan& plan) : state_(state), plan_(plan) {
-    for (const auto& [pool_id, pool] : state.pools) spaces_[pool_id] = measure_pool_space(pool);
-  }
-
-  const PoolSpace& get_space(PoolId pool_id) const { return spaces_.at(pool_id); }
-
-  // `drive_multiple` limits the pool's concurrent repacks, relative to its drives.
-  void try_start(const TapeState& tape, double drive_multiple) {
-    PoolSpace& space = spaces_.at(tape.pool_id);
-    if (tape.is_repacking || tape.is_disabled || !needs_repack(tape) || started_ids_.contains(tape.tape_id)) return;
-    // The copies of one tape start together, also over the limit. Further tapes of the same size do not.
-    const bool is_other_copy = last_tape_ != nullptr && started_copy_count_ < state_.settings.tape_copies &&
-                               last_tape_->pool_id != tape.pool_id && last_tape_->live_bytes == tape.live_bytes;
-    const int drive_count = state_.count_usable_drives(state_.pools.at(tape.pool_id));
-    if (!is_other_copy && space.repacking_count >= drive_multiple * drive_count) return;
-    // Repacks that together outgrow the free space would all stall permanently. The margin is for the unused ends of
-    // the target tapes, and for the claims of a mount that is rewriting damaged copies.
-    const int64_t own_free_bytes = get_repack_target_bytes(tape);
-    const bool has_other_rewrites = space.repacking_bytes > space.detached_bytes || space.has_repack_mount;
-    const int64_t margin_bytes = has_other_rewrites ? space.max_capacity_bytes : 0;
-    if (space.repacking_bytes + get_live_length(tape) + margin_bytes > space.free_bytes - own_free_bytes) return;
-    space.free_bytes -= own_free_bytes;
-    space.repacking_bytes += get_live_length(tape);
-    ++space.repacking_count;
-    last_tape_ = &tape;
-    started_copy_count_ = is_other_copy ? started_copy_count_ + 1 : 1;
-    started_ids_.insert(tape.tape_id);
-    plan_.repack_tape_ids.push_back(tape.tape_id);
-  }
-
- private:
-  const ClusterState& state_;
-  ReclaimPlan& plan_;
-  std::map<PoolId, PoolSpace> spaces_;
-  std::set<TapeId> started_ids_;
-  const TapeState* last_tape_ = nullptr;
-  int started_copy_count_ = 0;  // Of last_tape_, itself included.
-};
-
 // Starts, most dead first, the repacks that a short pool needs, and the cheap ones while drives are idle.
 void start_early_repacks(const ClusterState& state, const std::vector<ReclaimTask>& tasks, const ReclaimPlan& plan,
                          RepackStarter& starter) {
@@ -197,7 +153,7 @@ double ReclaimPlan::get_priority(TapeId tape_id) const {
 
 ReclaimPlan plan_reclaim(const ClusterState& state) {
   ReclaimPlan plan;
-  RepackStarter starter(state, plan);
+  RepackStarter starter(state);
   const double min_lifetime_s = state.model.cycle_s / 20;
   plan.lifetime_s = std::clamp(state.settings.reclaim_deadline_s / 2000, min_lifetime_s, state.model.cycle_s / 2);
   for (const auto& [pool_id, pool] : state.pools) {
@@ -229,6 +185,7 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     plan.priorities[tape.tape_id] = priority;
   }
   start_early_repacks(state, tasks, plan, starter);
+  plan.repack_tape_ids = starter.finish_starts();
   add_deadline_alarm(state, tasks, plan);
   plan.verify_tape_ids = select_verify_tapes(state);
   return plan;

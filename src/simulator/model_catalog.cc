@@ -128,6 +128,7 @@ void ModelCatalog::append_segment(ModelTape& tape, size_t file_index) {
   tape.segments.emplace_hint(tape.segments.end(), position, file_index);
   ++tape.info.live_file_count;
   tape.info.live_bytes += file.size;
+  tape.info.max_file_bytes = std::max(tape.info.max_file_bytes, file.size);
 }
 
 void ModelCatalog::remove_segment(ModelFile& file, size_t pool_index) {

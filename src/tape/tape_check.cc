@@ -100,6 +100,11 @@ Result<TapeFinding> check_tape(Drive& drive, const std::string& cluster_id, cons
         fmt::format("the cartridge memory has generation {}, expected {}", memory->label.generation, tape.generation),
         get_intact_length(tape.end_position, memory, tape)};
   }
+  // Nothing else tells a truncated tape from an old disk's.
+  if (const int64_t length = get_retained_length(tape.get_label_generation(), tape);
+      !memory && length < tape.end_position) {
+    return TapeFinding{Kind::unreadable, "the cartridge memory of a truncated tape is blank", length};
+  }
   // A memory that lags the catalog can be an old disk's, on which only the trailer shows whether the data is current.
   const bool is_memory_behind = memory && std::pair(memory->label.generation, memory->end_position) !=
                                               std::pair(tape.generation, tape.end_position);

@@ -113,6 +113,14 @@ TEST_F(TapeCheckTest, OldDiskFromBeforeATruncationIsALossEvenIfItsEndMatches) {
   EXPECT_EQ(find_problem().kind, Kind::consistent);
 }
 
+TEST_F(TapeCheckTest, BlankMemoryIsTrustedOnlyUpToTheFirstTruncation) {
+  tape.generation = 3;
+  tape.truncated_lengths = {first_end_position};
+  const TapeFinding finding = find_problem(false);
+  EXPECT_EQ(finding.kind, Kind::unreadable);
+  EXPECT_EQ(finding.intact_length, first_end_position);
+}
+
 TEST_F(TapeCheckTest, FlippedBitsAreUnreadable) {
   overwrite_byte(tape.end_position - 10);
   EXPECT_EQ(find_problem().kind, Kind::unreadable);

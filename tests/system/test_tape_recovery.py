@@ -161,6 +161,25 @@ def test_only_tape_of_a_pool_is_repaired_in_place_and_again_after_an_old_disk(cl
     assert first_copy in [get_copies(cluster, path)[0] for path in contents]
 
 
+@pytest.mark.settings(tapes=6, drives=4, tape_capacity_bytes="10MB", reclaim_deadline_s=20, library_scan_interval_s=1)
+def test_repack_finishes_after_a_repair_has_divided_the_reserve(cluster):
+    contents = {}
+    for index, size in enumerate([5000] + 3 * [3_300_000] + 5 * [1_990_000]):
+        contents |= write_evicted_files(cluster, f"/{index}", file_count=1, size=size)
+    copy = get_copies(cluster, "/6/0")[0]
+    set_library_up(cluster, 1, False)  # With no source, the lost copies stay on their tape, and go to the spare.
+    with get_tape_path(cluster, copy.tape).open("r+b") as tape_file:
+        tape_file.truncate(copy.position + 1000)
+    wait_until(lambda: cluster.query_catalog("SELECT 1 FROM recall_jobs"), description="the sweep of the lost tape")
+    set_library_up(cluster, 1, True)
+    wait_until(lambda: get_tape_column(cluster, copy.tape, "generation") > 1, description="the truncation")
+
+    deleted_content = contents.pop("/0/0")
+    assert cluster.delete("/0/0").status_code == 204
+    wait_until(lambda: count_tapes_containing(cluster, deleted_content) == 0, description="the reclaim")
+    check_repair(cluster, contents)
+
+
 @pytest.mark.settings(reclaim_deadline_s=10)
 @pytest.mark.parametrize("origin", ["generation", "tail"])
 def test_deleted_file_that_an_old_disk_brings_back_is_erased_again(cluster, tmp_path, origin):

@@ -263,12 +263,13 @@ BEGIN
   IF start_position = 0 THEN  -- The label has replaced the previous generation.
     UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, verified_at_s = get_time() WHERE tape_id = tape.tape_id;
   END IF;
-  SELECT count(*) live_count, coalesce(sum(size), 0) live_bytes,
+  SELECT count(*) live_count, coalesce(sum(size), 0) live_bytes, max(size) max_file_bytes,
          (SELECT coalesce(sum(size), 0) FROM unnest(written)) - coalesce(sum(size), 0) dead_bytes
   INTO total FROM unnest(swap_in_segments(mount, written));
   UPDATE tapes SET end_position = new_end_position, last_file_id = (request->'segments'->-1->>'file_id')::bigint,
                    is_scratch = is_scratch AND cardinality(written) = 0, live_file_count = live_file_count + total.live_count,
                    live_bytes = live_bytes + total.live_bytes, dead_bytes = dead_bytes + total.dead_bytes,
+                   max_file_bytes = greatest(max_file_bytes, total.max_file_bytes),
                    oldest_delete_at_s = least(oldest_delete_at_s, CASE WHEN total.dead_bytes > 0 THEN get_time() END)
   WHERE tape_id = tape.tape_id;
   RETURN '{}';

@@ -36,7 +36,8 @@ BEGIN
   WHERE tape_id = ANY (tape_ids) AND size > 0;
   UPDATE tapes SET capacity_bytes = (request->>'capacity_bytes')::bigint, end_position = last_file.position + last_file.length,
                    last_file_id = last_file.file_id, is_scratch = false, is_full = true, verified_at_s = get_time(),
-                   (live_file_count, live_bytes) = (SELECT count(*), coalesce(sum(size), 0) FROM unnest(imported) WHERE size > 0)
+                   (live_file_count, live_bytes, max_file_bytes) =
+                     (SELECT count(*), coalesce(sum(size), 0), greatest(max_file_bytes, max(size)) FROM unnest(imported) WHERE size > 0)
   WHERE tape_id = ANY (tape_ids);
   RETURN '{}';
 EXCEPTION WHEN unique_violation OR not_null_violation THEN

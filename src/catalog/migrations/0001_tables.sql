@@ -171,6 +171,7 @@ CREATE TABLE tapes (
   live_bytes bigint NOT NULL DEFAULT 0,
   dead_bytes bigint NOT NULL DEFAULT 0,
   detached_bytes bigint NOT NULL DEFAULT 0,
+  max_file_bytes bigint NOT NULL DEFAULT 0,
   is_scratch boolean NOT NULL DEFAULT true,
   is_full boolean NOT NULL DEFAULT false,
   is_repacking boolean NOT NULL DEFAULT false,
