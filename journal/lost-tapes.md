@@ -26,6 +26,19 @@ of the truncations, from which the label's generation follows.
 another order. Only the memory's generation tells an old disk from it. A memory that lags by some truncations is trusted up
 to the lowest of their ends. `test_only_tape_of_a_pool_is_repaired_in_place_and_again_after_an_old_disk` covers this.
 
+**What the first version missed.** An independent review and the checker found three more defects within minutes:
+
+| Defect | Fix |
+|---|---|
+| The rewrites can take the spare before the tape is truncated. The reserve is then divided between two tapes, and a later repack's last file fits on neither | A pool with no scratch tape merges its shortest partly written tape into the others |
+| Seed 452 lost 11 of 12 tapes. A repack was admitted beside the rewrites by bytes alone, and four unused tape ends (1.18 MB) left it one file short | Admission charges each target tape the pool's largest file, unless one tape can take everything |
+| An old disk with a blank cartridge memory passed for the truncated tape | A blank memory is trusted only up to the first truncation |
+
+The charge alone would be a new stall, where three partly written tapes have enough space but not certainly. So an idle pool
+still starts its smallest repack that fits by bytes. Letting the rewrites yield to a repack was rejected: their replicas would
+hold the buffer space that the repack needs. In the simulator, `churn` and `mixed_capacities` are unchanged on four seeds, and
+`nearly_full` with 420 tapes needs 885 to 922 mounts, against 914 to 934.
+
 **Costs.** The prefix is no longer replaced, so the tape is verified after a truncation. Its dead bytes become an upper
 bound, because the catalog does not record where dead files lie. With real drives, an operator would retire a cartridge that
 lost data, by `fta tape repack` and `fta tape disable`.
