@@ -117,7 +117,7 @@ class Acceptance {
       tape::CartridgeState state = FTA_TRY(tape::read_cartridge_state(memory_file));
       if (record.end_position == 0 || (state.memory && (state.memory->label.tape_id != record.tape_id ||
                                                         state.memory->label.generation > record.generation))) {
-        FTA_TRY(quarantine_file(path, library, false, "the catalog does not record its label"));
+        FTA_TRY(quarantine_file(path, library, false, "the catalog does not record its generation"));
         state = {};
       } else if (std::cmp_greater(fs::file_size(path), record.end_position)) {
         FTA_TRY(quarantine_file(path, library, true,
