@@ -305,10 +305,10 @@ def test_writer_backs_up_over_a_file_whose_source_fails(cluster):
     with cluster.arm_fault_point("archive.after_block", "pause", "tape") as after_block:
         contents = write_files(cluster, "/large", file_count=1, size=150_000_000)  # Beyond the read-ahead.
         wait_until(lambda: len(after_block.get_reached_nodes()) == 2, description="a partial file on both tapes")
+        servers = after_block.get_reached_nodes()  # Others can pause on a small file that they have read in full.
         contents |= write_files(cluster, "/small")
         buffer_nodes = cluster.get_node_names("buffer")
         cluster.kill(*buffer_nodes)
-    servers = after_block.get_reached_nodes()
     wait_until(lambda: all("deferring archive job" in cluster.read_log(server) for server in servers),
                description="the failure of the source")
     cluster.start(*buffer_nodes)
