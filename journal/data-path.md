@@ -83,7 +83,62 @@ Alternating runs of `--scenarios cli --scale 0.5` then checked the smaller block
 
 **The download's gain is not confirmed:** its median is 6% higher, inside the old range, and the old version was itself
 back at 1.49. Sharing the constant cost the upload 8%, so it has its own again. The CRC32C may account for the rest of
-the upload's 15%; it was not timed by itself.
+the upload's 15%; the next section times it.
+
+## The upload's CRC32C and the download's block
+
+`fta put` had run at 1.16 GB/s before the gateway computed a CRC32C of each upload, and at 0.97 afterwards on another VM.
+So the last commit without it, `0dcb616`, alternated with `937620c` three times on an otherwise idle 32-core AMD EPYC VM with
+ext4 and BBR. A run was `--scenarios cli,cli --scale 0.5`, then `--scenarios roofline,ingest,large_ingest,mixed,xrootd`. The last
+column has the figures that docs/performance.md gave until then, from other VMs.
+
+| Measure | `0dcb616` | `937620c` | Published before |
+|---|---|---|---|
+| `fio` writes, GB/s | 0.97, 1.20, 0.91 | 0.85, 1.06, 0.98 | 1.48, 1.64, 0.81 |
+| `fio` reads, GB/s | 2.25, 3.58, 3.42 | 3.06, 3.23, 3.77 | |
+| `iperf3`, GB/s | 1.91, 2.27, 1.74 | 1.79, 2.01, 2.04 | 2.0-2.4 |
+| Ingest, 8 streams of 2 GB, GB/s | 0.65, 0.64, 0.75 | 0.63, 0.60, 0.50 | 0.57, 0.49, 0.47 |
+| Its CPU-s/GB per replica | 0.72, 0.81, 0.71 | 0.76, 0.84, 0.72 | 1.05, 0.96, 0.87 |
+| Ingest, 2 streams of 10 GB, GB/s | 0.66, 0.68, 0.65 | 0.61, 0.70, 0.63 | 0.52, 0.57, 0.57 |
+| Its CPU-s/GB per replica | 0.68, 0.71, 0.73 | 0.74, 0.71, 0.69 | |
+| Mixed load, GB/s at the device | 0.99, 1.16, 0.84 | 2.73, 0.96, 1.10 | 1.05, 2.85, 1.60 |
+| `fio` on the same bytes | 0.41, 0.67, 0.67 | 1.13, 0.68, 0.77 | 0.66, 2.04, 0.72 |
+| GET from disk, GB/s | 3.90, 3.81, 3.73 | 3.88, 3.69, 3.66 | 3.0, 3.4, 3.3 |
+| Its CPU-s/GB | 0.56, 0.58, 0.57 | 0.60, 0.67, 0.60 | 0.84, 0.71, 0.70 |
+| GET from the page cache, GB/s | 14.4, 15.5, 13.8 | **11.9, 10.5, 12.4** | 4.9, 12.6, 13.7 |
+| Its CPU-s/GB | 0.48, 0.44, 0.50 | **0.61, 0.54, 0.60** | 0.68, 0.51, 0.49 |
+| One `fta put`, GB/s | 0.93, 1.00, 1.02, 0.88, 0.40, 0.71 | 0.97, 1.01, 1.01, 0.89, 0.84, 0.71 | 0.92-1.21 |
+| One `fta get`, GB/s | 1.27, 1.30, 1.44, 1.42, 1.37, 1.22 | 1.54, 1.27, 1.67, 1.42, 1.29, 1.30 | 1.19-1.67 |
+| XRootD's PUT, CPU-s/GB | 2.04, 2.17, 2.09 | 2.08, 2.07, 1.97 | 4.34, 2.09, 2.14 |
+| Its GET from disk: GB/s; CPU-s/GB | 3.29, 3.87, 4.11; 0.48, 0.48, 0.47 | 4.08, 3.98, 4.04; 0.48, 0.47, 0.47 | 2.8, 3.9, 3.9; 0.45-0.46 |
+| Its GET from the page cache | 10.6, 12.2, 11.1; 0.41, 0.38, 0.38 | 13.1, 10.2, 11.6; 0.42, 0.40, 0.40 | 6.9, 6.7, 11.3; 0.37, 0.34, 0.41 |
+
+The ingest now exceeds 90% of `fio` in every run, but so does the old commit: `fio` was slower on this VM. The unexpected
+difference is in the GETs, which compute no new checksum. Their client is the library whose download block had shrunk to 256 KiB.
+
+To isolate both, `de37525` alternated five times, on a second VM, with a build of it that differs in two lines: `copy_source`
+computes no CRC32C, which affects only writes, and `kDownloadBlockBytes` is 512 KiB, which affects only reads. A run was
+`--scenarios ingest --scale 0.4`, then `--scenarios cli,cli --scale 0.5`. During the variant's second run (†) the virtual CPUs
+waited 198 s for the host, against at most 15 s in the others.
+
+| Measure | No CRC32C; 512 KiB | `de37525` | Change of the median |
+|---|---|---|---|
+| Ingest, 8 streams of 0.8 GB, GB/s (1.51-2.10 was published before) | 1.79, 1.04†, 1.15, 1.11, 1.21 | 1.47, 1.10, 1.19, 1.09, 1.19 | +3% |
+| Its CPU-s/GB per replica | 0.86, 1.00†, 0.78, 0.75, 0.77 | 0.80, 0.81, 0.81, 0.82, 0.79 | +4% |
+| One `fta put`, GB/s | 1.01, 1.09, 0.43†, 0.35†, 0.94, 1.00, 0.83, 0.96, 0.88, 0.84 | 0.88, 0.88, 0.78, 0.78, 0.91, 0.80, 0.80, 0.83, 0.94, 0.95 | -6%; -10% without † |
+| GET from disk, GB/s | 3.82, 2.14†, 3.63, 3.40, 3.43 | 3.58, 3.22, 3.71, 3.19, 3.69 | +4% |
+| Its CPU-s/GB | 0.80, 1.01†, 0.84, 0.84, 0.74 | 0.87, 0.82, 0.90, 0.92, 0.64 | +3% |
+| GET from the page cache, GB/s | 12.5, 3.2†, 12.8, 14.5, 13.1 | 10.3, 10.2, 12.0, 11.6, 12.1 | **-9%** |
+| Its CPU-s/GB | 0.53, 0.86†, 0.52, 0.47, 0.49 | 0.64, 0.69, 0.60, 0.63, 0.60 | **+22%** |
+| One `fta get`, GB/s | 1.17, 1.26, 1.05†, 1.10†, 1.39, 1.40, 1.35, 1.41, 1.23, 1.25 | 1.42, 1.37, 1.13, 1.19, 1.46, 1.25, 1.39, 1.29, 1.46, 1.36 | +9%; +5% without † |
+
+**The CRC32C costs little.** With 8 streams, the median CPU time per GB stored rose by 4 to 6%. The median rate of `fta put` changed by +3% on
+one VM and by -6 to -10% on the other, all within the ranges without it. The commit before it also uploads at a median of
+0.91 GB/s, so the 1.16 was not reproduced. The throttled ingest of 8 streams was slower in all three pairs, by 2, 7 and 33%;
+the ingest of 2 streams and the shorter ingest do not confirm that.
+
+**The download block of 256 KiB is a regression for concurrent GETs from the page cache.** Except for †, the ranges do not
+overlap on either VM. It was chosen by the rate of one `fta get` alone, where its gain is again inside the other range.
 
 ## Writes
 
