@@ -6,8 +6,7 @@ namespace fta::client {
 namespace {
 
 // A block stays in the core's cache between the read, the checksum and the write. See journal/data-path.md.
-constexpr int64_t kUploadBlockBytes = 512 << 10;
-constexpr int64_t kDownloadBlockBytes = 256 << 10;  // Half the send buffer of a short link.
+constexpr int64_t kBlockBytes = 512 << 10;
 constexpr size_t kMaxProblemBytes = 1 << 20;
 
 class Block {
@@ -31,7 +30,7 @@ Result<uint32_t> get_adler32(const http::Response& response) {
 
 // Sets `adler32` once the source has been read to its end.
 Status send_content(http::Stream& stream, const Upload& upload, Attempt& attempt, uint32_t& adler32) {
-  Block block(std::min(upload.size, kUploadBlockBytes));
+  Block block(std::min(upload.size, kBlockBytes));
   uint32_t running_adler32 = kInitialAdler32;
   for (int64_t offset = 0; offset < upload.size;) {
     const std::span<char> buffer = block.get_prefix(upload.size - offset);
@@ -50,7 +49,7 @@ Status send_content(http::Stream& stream, const Upload& upload, Attempt& attempt
 Result<http::Response> exchange_upload(const http::Client& client, const Upload& upload, Attempt& attempt,
                                        uint32_t& adler32) {
   // One block costs less to send and have refused than the round trip for 100 Continue.
-  const auto stream = FTA_TRY(client.open_upload(attempt.request, upload.size, upload.size > kUploadBlockBytes));
+  const auto stream = FTA_TRY(client.open_upload(attempt.request, upload.size, upload.size > kBlockBytes));
   Status sent;
   if (FTA_TRY(stream->await_continue())) sent = send_content(*stream, upload, attempt, adler32);
   if (!sent && (attempt.is_final || sent.error().code == ErrorCode::timeout)) return tl::unexpected(sent.error());
@@ -93,7 +92,7 @@ Status receive_content(http::Stream& stream, const Download& download, Attempt& 
   state.etag = etag;
   if (!stream.get_content_length()) return make_error(ErrorCode::internal, "the server sent no Content-Length");
   const int64_t size = state.received.size + *stream.get_content_length();
-  for (Block block(std::min(size, kDownloadBlockBytes)); state.received.size < size;) {
+  for (Block block(std::min(size, kBlockBytes)); state.received.size < size;) {
     const std::span<char> buffer = block.get_prefix(size - state.received.size);
     const std::string_view data(buffer.data(), FTA_TRY(stream.read(buffer)));
     Status status = download.sink(state.received.size, data);
