@@ -1,12 +1,14 @@
 """Faults that destroy one copy of some data. The next one waits until the cluster has repaired the previous one."""
 
 import functools
+import pathlib
 import random
 import shutil
 import time
 from typing import Callable
 
 from cluster import Cluster
+from final_checks import LABEL_BYTES
 from history import wait_until
 from injector import Injector
 from node_state import CATALOG_DETAILS
@@ -57,11 +59,26 @@ def corrupt_replicas(injector: Injector, generator: random.Random) -> int | None
     return fault_id
 
 
+def list_written_tapes(cluster: Cluster, library: str) -> list[pathlib.Path]:
+    return [path for path in sorted(cluster.get_library_directories()[library].glob("*.tape"))
+            if path.stat().st_size > 10_000]
+
+
+def corrupt_labels(injector: Injector, generator: random.Random) -> int | None:
+    """The copies behind these labels are lost but still present, and can exceed the buffer's space for repack."""
+    library = choose_library(generator)
+    if not (paths := list_written_tapes(injector.cluster, library)):
+        return None
+    paths = generator.sample(paths, generator.randint(1, len(paths)))
+    fault_id = injector.record_fault("flipped_bits_tape_labels", [path.name for path in paths], library=library)
+    for path in paths:
+        flip_bit(path, generator.random(), LABEL_BYTES)
+    return fault_id
+
+
 def damage_tape(kind: str, injector: Injector, generator: random.Random) -> int | None:
     library = choose_library(generator)
-    paths = [path for path in sorted(injector.cluster.get_library_directories()[library].glob("*.tape"))
-             if path.stat().st_size > 10_000]
-    if not paths:
+    if not (paths := list_written_tapes(injector.cluster, library)):
         return None
     path, fraction = generator.choice(paths), generator.random()
     fault_id = injector.record_fault(kind, [path.name], library=library, fraction=fraction)
@@ -126,6 +143,7 @@ def list_destructive_faults(cluster: Cluster) -> dict[str, Callable[[Injector, r
         faults |= {f"{age}_disk_library": functools.partial(replace_disk, "library", age) for age in ("empty", "old")}
         faults |= {kind: functools.partial(damage_tape, kind)
                    for kind in ("flipped_bit_tape", "truncated_tape", "missing_tape")}
+        faults["flipped_bits_tape_labels"] = corrupt_labels
         faults |= {f"truncations_then_old_{scope}": functools.partial(restore_copy_after_truncations, scope)
                    for scope in OLD_COPY_SCOPES}
         faults |= {point: functools.partial(corrupt_at_point, role, point) for role, point in [

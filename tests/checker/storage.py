@@ -140,11 +140,11 @@ def summarize_storage(directories: Iterable[pathlib.Path]) -> Record:
     return summary
 
 
-def flip_bit(path: pathlib.Path, fraction: float) -> bool:
-    """Returns False if the cluster has removed or emptied `path` meanwhile."""
+def flip_bit(path: pathlib.Path, fraction: float, max_bytes: float = math.inf) -> bool:
+    """Flips a bit at `fraction` of the first `max_bytes`. Returns False if `path` was removed or emptied meanwhile."""
     try:
         with path.open("r+b", buffering=0) as file:
-            offset = file.seek(int(file.seek(0, 2) * fraction))
+            offset = file.seek(int(min(file.seek(0, 2), max_bytes) * fraction))
             if byte := file.read(1):
                 file.seek(offset)
                 file.write(bytes([byte[0] ^ 0x10]))
