@@ -39,6 +39,12 @@ still starts its smallest repack that fits by bytes. Letting the rewrites yield 
 hold the buffer space that the repack needs. In the simulator, `churn` and `mixed_capacities` are unchanged on four seeds, and
 `nearly_full` with 420 tapes needs 885 to 922 mounts, against 914 to 934.
 
+**Unreadable labels.** The final check on 0719083 then failed on an older defect (seeds 1024 and 1104). A drive corrupted
+the labels of a full pool's reused tapes. Such copies were detached only once on disk, and the first ones filled the buffer's
+repack space while they waited for a tape, so the last were never recalled. Evicting the waiting replicas would leave the same
+single copy as detaching at once, and emptying one tape at a time needs a tape's worth of buffer. So a pool with no space
+left detaches a copy whose file has a healthy one. The cost is the chance to salvage it if that other copy is bad too.
+
 **Costs.** The prefix is no longer replaced, so the tape is verified after a truncation. Its dead bytes become an upper
 bound, because the catalog does not record where dead files lie. With real drives, an operator would retire a cartridge that
 lost data, by `fta tape repack` and `fta tape disable`.

@@ -96,9 +96,9 @@ class Catalog(Session):
         (order,) = self.require("sync_drives", incarnation=server["incarnation"], statuses=[])
         return order | self.require("begin_mount", mount_id=order["mount_id"])
 
-    def unmount(self, mount):
-        self.require("end_mount", mount_id=mount["mount_id"], status={}, is_tape_full=False, is_tail_erased=True,
-                     is_verified=False, error="", retry_delay_s=0)
+    def unmount(self, mount, is_tape_full=False):
+        self.require("end_mount", mount_id=mount["mount_id"], status={}, is_tape_full=is_tape_full,
+                     is_tail_erased=True, is_verified=False, error="", retry_delay_s=0)
 
     def claim(self, mount, **overrides):
         return self.require("claim_archive_jobs", **{

@@ -105,10 +105,23 @@ def test_salvageable_copy_stays_until_its_file_is_on_disk(catalog):
     assert get_tape(catalog, 1)["is_scratch"]
 
 
+def test_salvageable_copy_leaves_its_tape_when_the_last_other_tape_fills(catalog):
+    archive_files(catalog, [(1, 4), (2, 5), (3, 6)])
+    report_loss(catalog, 1, has_salvageable_data=True)
+    for tape_id in (2, 3):
+        catalog.maintain()
+        assert not get_tape(catalog, 1)["is_scratch"]
+        catalog.unmount(catalog.mount(tape_id, "write"), is_tape_full=True)
+    catalog.maintain()
+    assert get_tape(catalog, 1)["is_scratch"] and list_copy_tapes(catalog, "/0") == ["L1-000001"]
+
+
 def test_last_salvageable_copy_stays_until_its_file_has_two_replicas(catalog):
     file_ids = archive_files(catalog, [(1, 4), (2, 5), (3, 6)])
     report_loss(catalog, 1, has_salvageable_data=True)
     report_loss(catalog, 4, has_salvageable_data=True)
+    catalog.query("UPDATE tapes SET is_full = true")
+    catalog.maintain()
     for node_index in range(2):
         assert list_copy_tapes(catalog, "/0") == ["L0-000001", "L1-000001"]
         catalog.publish(file_ids[0], node_index)

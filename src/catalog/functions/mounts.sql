@@ -120,6 +120,12 @@ BEGIN
     FROM queue_summaries WHERE kind = 'recall' AND key = mount.tape_id AND min_file_bytes < max_file_bytes;
   END IF;
   PERFORM store_drive_status(request->'status');
+  IF (request->'is_tape_full')::boolean THEN  -- A pool without space detaches more; see detach_lost_segments.
+    UPDATE repack_cursors SET resume_at_uptime_s = 0
+    WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM repack_cursors sweep
+                               WHERE tape_id > 0 AND (SELECT has_salvageable_data FROM tapes WHERE tape_id = sweep.tape_id)
+                               FOR UPDATE SKIP LOCKED));
+  END IF;
   RETURN '{}';
 END $$;
 
