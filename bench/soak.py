@@ -48,8 +48,7 @@ CYCLE_INTERVAL_S = 3
 OPERATION_TIMEOUT_S = 120
 SAMPLE_INTERVAL_S = 5
 READING_COUNT = 20
-# A supervisor opens a connection each second, for milliseconds, and some quarters have no reading that meets one. So
-# this much of a member's backends is left out of the first reading that has them.
+# A supervisor opens a connection each second, for milliseconds, and some quarters have no reading that meets one.
 STATUS_BACKEND_BYTES = 4_500_000
 # (factor, addend) by the prefix of a metric's name. Sizes in the catalog have little noise, so their limit is tighter.
 GROWTH_LIMITS = {"memory_bytes": (1.1, 2 << 20), "descriptors": (1.1, 16), "dead_bytes": (1.1, 25e6),
@@ -135,22 +134,16 @@ class Client:
             self._recall_files()
 
 
-def read_process_metrics(description: Any, seen_backends: set[tuple[int, float]]) -> Reading:
+def read_process_metrics(description: Any) -> Reading:
     """Sums private resident memory and file descriptors by node and program."""
     reading: Reading = collections.defaultdict(float)
     for node in description["nodes"]:
         root = psutil.Process(node["pid"])
-        new_backend_bytes = 0
         for process in [root, *(root.children(recursive=True) if node["role"] == "catalog" else [])]:
             with contextlib.suppress(psutil.NoSuchProcess):
                 memory, label = process.memory_info(), f"{node['name']}.{process.name()}"
                 reading[f"memory_bytes:{label}"] += memory.rss - memory.shared
                 reading[f"descriptors:{label}"] += process.num_fds()
-                if label.endswith(".postgres") and (process.pid, process.create_time()) not in seen_backends:
-                    seen_backends.add((process.pid, process.create_time()))
-                    new_backend_bytes += memory.rss - memory.shared
-        if new_backend_bytes:
-            reading[f"memory_bytes:{node['name']}.postgres"] -= min(new_backend_bytes, STATUS_BACKEND_BYTES)
     return reading
 
 
@@ -162,13 +155,12 @@ def read_table_sizes(cluster: Cluster) -> Reading:
         return {name: size for name, size in cursor}
 
 
-def take_sample(cluster: Cluster, description: Any, clients: list[Client],
-                seen_backends: set[tuple[int, float]]) -> Sample:
+def take_sample(cluster: Cluster, description: Any, clients: list[Client]) -> Sample:
     """Takes at least SAMPLE_INTERVAL_S."""
     sample = []
     for _ in range(READING_COUNT):
         due_s = time.monotonic() + SAMPLE_INTERVAL_S / READING_COUNT
-        sample.append(read_process_metrics(description, seen_backends))
+        sample.append(read_process_metrics(description))
         time.sleep(max(0, due_s - time.monotonic()))
     status = json.loads(cluster.run_fta("status", "--json"))
     tape = status["tape"]
@@ -185,7 +177,6 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> list[Sample]:
     description = cluster.read_description()
     clients = [Client(description, index, arguments.seed) for index in range(CLIENT_COUNT)]
     samples: list[Sample] = []
-    seen_backends: set[tuple[int, float]] = set()
     stop_event = threading.Event()
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as pool:
         list(pool.map(Client.write_files, clients, itertools.repeat(FILE_COUNT // CLIENT_COUNT)))
@@ -193,7 +184,7 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> list[Sample]:
         end_s = time.monotonic() + arguments.duration_s
         try:
             while time.monotonic() < end_s and not any(future.done() for future in futures):
-                samples.append(take_sample(cluster, description, clients, seen_backends))
+                samples.append(take_sample(cluster, description, clients))
                 print(json.dumps(samples[-1]), file=arguments.samples, flush=True)
         finally:
             stop_event.set()
@@ -202,11 +193,11 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> list[Sample]:
     return samples
 
 
-def check_growth(name: str, statistic: str, values: list[float]) -> list[str]:
+def check_growth(name: str, statistic: str, values: list[float], min_limit: float) -> list[str]:
     """Prints a statistic's value in each quarter of the run, and returns the failure, if any."""
     print(f"{name:42} {statistic:9}", *(f"{value:14,.2f}" for value in values))
     limit = GROWTH_LIMITS.get(name.split(":")[0])
-    if limit and values[3] > limit[0] * values[2] + limit[1]:
+    if limit and values[3] > max(limit[0] * values[2] + limit[1], min_limit):
         return [f"the {statistic} of {name} grew from {values[2]:,.0f} to {values[3]:,.0f}"]
     return []
 
@@ -218,7 +209,9 @@ def check_samples(samples: list[Sample]) -> list[str]:
         series = [[reading.get(name, 0) for sample in quarter for reading in sample] for quarter in quarters]
         is_process_metric = name.startswith(("memory_bytes:", "descriptors:"))
         for statistic, compute in (PROCESS_STATISTICS if is_process_metric else {"peak": max}).items():
-            failures += check_growth(name, statistic, [compute(values) for values in series])
+            is_backend_burst = statistic == "burst" and name.startswith("memory_bytes:") and name.endswith(".postgres")
+            min_limit = statistics.median(series[2]) + STATUS_BACKEND_BYTES if is_backend_burst else 0
+            failures += check_growth(name, statistic, [compute(values) for values in series], min_limit)
         peaks = [max(values) for values in series]
         if name == "oldest_delete_age_s" and max(peaks) > RECLAIM_DEADLINE_S:
             failures.append(f"a delete was unreclaimed after {max(peaks):.0f} s")

@@ -69,3 +69,20 @@ The host withheld 187 CPU-seconds in the third run and 51 in the second.
 
 The waits show no overall gain: the interactive p50 is 0.7 to 2.0 s lower, and the campaign p99 3.6 to 9.3 s higher. CPU
 time is 9% lower in two of the three pairs.
+
+## 0719083, after the reviews' fixes
+
+The same method, and again every run met the gates with no violation, refused put or unfinished operation. 1.2 to 1.5 GB of
+dead bytes remained. The host withheld 118, 119 and 227 CPU-seconds in the second, fifth and sixth runs.
+
+| Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Mounts | Makespan | CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| 97 | baseline | 21.8 | 38.4 | 89.4 | 22.4 | 0.03 | 1,411 | 233.2 | 1,204 |
+| 97 | 0719083 | 21.2 | 36.0 | 101.5 | 22.7 | 0.04 | 1,441 | 250.8 | 1,306 |
+| 98 | baseline | 23.2 | 37.3 | 88.6 | 22.8 | 0.02 | 1,476 | 237.6 | 1,171 |
+| 98 | 0719083 | 22.3 | 36.3 | 94.2 | 22.9 | 0.02 | 1,456 | 241.7 | 1,203 |
+| 99 | baseline | 22.4 | 37.7 | 87.4 | 22.0 | 0.03 | 1,347 | 233.0 | 1,372 |
+| 99 | 0719083 | 21.6 | 36.5 | 89.6 | 22.7 | 0.05 | 1,356 | 228.0 | 1,488 |
+
+The interactive p99 is 1.0 to 2.4 s lower, and the campaign p99 2.2 to 12.1 s higher. The 9% less CPU time of 67d1877 did
+not recur: it is 3 to 8% more, in part on a contended host.

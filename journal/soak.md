@@ -120,6 +120,13 @@ of the five highest and the highest value that two consecutive readings reach. R
 Short events of 1.25 to 1.5 allowances are still caught up to 15 points less often than before, about the old rate of false
 alarms for one process. `tests/bench/test_soak_criterion.py` holds the criterion to these shapes.
 
+Seeds 10 (ce5113b) and 11 (6bda9f4) passed that criterion. **Seed 12 (0719083) failed it:** five readings of a standby's last
+quarter had 3.4 to 4.1 MB more, and none of its third, with the same median in both. That is the size of the status
+connection, although this run had no trace. A lasting connection would remove it, but a new one is what shows that the server
+accepts connections. The first replacement subtracted new backends from each reading; a second review rejected it, since it
+also hid larger and more frequent ones, and its run (seed 14) was stopped after two minutes. The review's own rule is in: the
+mean of PostgreSQL's five highest readings may also reach the third quarter's median plus 4.5 MB. Seed 12's samples pass it.
+
 etcd does level off in the longer run: the three members' peaks in the last two quarters were 42.5 and 42.9, 38.2 and 38.1,
 and 39.4 and 39.4 MB.
 

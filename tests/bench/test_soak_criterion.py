@@ -41,6 +41,15 @@ def test_level_memory_is_accepted(list_failures, get_bytes):
     assert list_failures(MEMORY, get_bytes) == []
 
 
+@pytest.mark.parametrize("backend_bytes, period_s, is_accepted", [
+    (4.1e6, 90, True), (4.6e6, 90, False), (8e6, 90, False), (4.2e6, 2.5, False), (4.2e6, 0.25, False)])
+def test_only_rare_backends_of_the_status_connections_size_are_accepted(list_failures, backend_bytes, period_s,
+                                                                        is_accepted):
+    failures = list_failures("memory_bytes:catalog-1.postgres",
+                             lambda time_s: 17.2e6 + backend_bytes * (time_s >= 1350 and time_s % period_s == 0))
+    assert (failures == []) == is_accepted
+
+
 @pytest.mark.parametrize("get_added_bytes", [
     pytest.param(lambda time_s: 10e6 * time_s / QUARTER_S, id="linear_leak"),
     pytest.param(lambda time_s: 8e6 * (time_s >= 1400), id="step"),
