@@ -167,10 +167,10 @@ Three of the first four seeds with faults stalled permanently. Each stall was ex
 | 416 | No tape was damaged. The last three jobs of the only repack were queued as ingest, which may not use the reserve. Their files were written as that repack began | e78bbab |
 | 420, after that fix | The rewrites of lost copies, which free no tape, shared the spare tape with a repack, so that the repack could not finish | 4429618 |
 | 604, on 9769569 | Corrupt writes damaged five copies on a tape that was not lost. Their rewrites, identified by count and time, took the space of a running repack | 3cab85f |
-| 456, 452 | An old disk cut short the tape that had the pool's last free space, and its intact prefix fits nowhere | None: a [documented limit](../docs/tape.md#faults) |
+| 456, 452 | An old disk cut short the tape that had the pool's last free space, and its intact prefix fits nowhere | b03b172, [below](#without-an-operator). Until then a documented limit |
 
-The checker now adds a tape in that last state only, after 20 s. This relaxes the check. The condition is that of the
-documentation, and `test_tape_operator.py` has the states that do not qualify. One tape drained the stalled cluster of seed
+For a time the checker added a tape in that last state, after 20 s. That relaxed the check, and a review rejected it.
+One tape drained the stalled cluster of seed
 456 in about 15 s. With faults of only the libraries and tape servers, 7 of 13 seeds needed a tape.
 
 The first filler uploaded and deleted in one thread. An upload with an unknown outcome is retried until it gets space, so
@@ -205,7 +205,7 @@ own refusals cannot be traced; it had the same faults.
 
 The documents allow all of these. The checker's own 504 and `too-few-nodes` answers all fell within 3 s of a fault.
 
-## The final check
+## With the allowance to add a tape
 
 Test build, clusters on tmpfs, 6 to 9 at a time beside the run under load, on 28 cores of a machine whose load average was
 about 70 to 200. Each seed ran once on each commit, and the checker was the same for both.
@@ -227,3 +227,69 @@ campaigns (170); 621 also 22 s for puts (21). Seed 321 had 59, 83 and 325 s. The
 these runs, so they do not compare the commits.
 
 Commit 67d1877 changes only the upload block size of the client. Seeds 801 to 808 on one machine had 522 faults and no violation.
+
+## Without an operator
+
+**Problem.** The design requires recovery without an operator, so the checker's `fta tape add` hid a defect, and its
+condition could hide other stalls. It is removed. The product now truncates a lost tape and appends to it again. The checker
+never parsed a label's generation, so no check had to change.
+
+The existing faults reach a truncation about once a seed, and the tape is relabelled seconds later. Two faults are new:
+
+| Fault | Why |
+|---|---|
+| The most recently written tape is shortened up to three times, each after the cluster has appended to it. Then the library, the tape file, or the tape file with a blank memory returns from before | The old copy has the same label, and other files at the recorded positions |
+| Flipped bits in the labels of several tapes | Seed 1024 reached that state by chance. This fault reproduced its stall in 2 of 2 seeds with full pools |
+
+A client cannot see `truncated_lengths`. The checker counts a truncation when it samples a cartridge memory whose
+generation is above the label's, so the counts are lower bounds. "Old" counts the old copies that returned after an append.
+
+| Product | Seeds | Run | Faults | Operations | Truncations, repeated, old | Result |
+|---|---|---|---|---|---|---|
+| b03b172 | 452, 456, 500, 504, 508 | Full pools, the earlier faults of libraries and tape servers | 278 | 109,813 | Not counted | **452 stalled** |
+| b03b172 | 901 | Only the truncation faults | 26 | 25,095 | 18, 7, 4 | No violation |
+| b03b172 | 902, 903, 904-924 (every fourth) | Libraries and tape servers | 475 | 197,491 | 35, 18, 9 | No violation |
+| 3d4c464 | 905-907, 928-952 (every fourth) | The same | 644 | 273,854 | 57, 21, 17 | No violation |
+| 52844df | 452, 956-968, 988-996 (every fourth) | Started on this commit by mistake, and stopped within a minute | | | | No verdict |
+| 6bda9f4 | 452, 956-1008 (every fourth) | Full pools, libraries and tape servers | 810 | 320,981 | 30, 11, 6 | No violation |
+| 6bda9f4 | 909-911, 913 | Default | 279 | 58,864 | 13, 1, 1 | No violation |
+| 6bda9f4 | 1012-1024 (every fourth) | Full pools, 200 s: empty libraries, missing tapes, corrupt writes, kills | 541 | 159,612 | 0 | **1024 stalled** |
+| 0719083 | 1025, 1028, 1032 | 90 s: corrupt labels, kills | 148 | 39,725 | 0 | **1028 and 1032 stalled** |
+| 0719083 | 1101-1121 | Default, without corrupt labels | 1,235 | 226,980 | 46, 15, 9 | **1104 stalled** |
+| 0719083 | 901 | Under load 5.25 with `--faults` | 64 | 50,946 | Not counted | No violation |
+| 0719083 | 1124-1148 (every fourth) | Full pools, 180 s: read errors, disks, truncations, fault points | 987 | 181,210 | 68, 27, 13 | No violation |
+| 0719083 | 1149-1151, 1153 | Catalog, machines and cluster | 168 | 22,404 | 0 | No violation |
+| 518ebe9 | 1024, 1028, 1032, 1104 | Each with the faults of its failed run | 248 | 57,316 | 0 | No violation |
+| 518ebe9 | 1201-1221 | Default | 1,102 | 166,365 | 37, 9, 5 | No violation |
+| 518ebe9 | 1224-1252 (every fourth) | Full pools: corrupt labels and writes, kills | 440 | 107,639 | 0 | No violation |
+| 518ebe9 | 902 | Under load 5.25 with `--faults` | 36 | 4,092 | Not counted | **A buffer node stopped responding** ([below](#a-buffer-node-that-stopped-responding)) |
+| 518ebe9 | 1253-1255, 1257-1259, 1261, 1262 | 240 s: only pauses of both standbys | 671 | 74,492 | 0 | No violation |
+| 518ebe9 | 902 | The run under load again, to get the state and stacks of such a node | 60 | 55,297 | Not counted | No violation |
+
+No stall lost data or gave a wrong answer, and none came from a truncation.
+
+| Seed | State | Fix |
+|---|---|---|
+| 452 | An empty library disk lost 11 of 12 tapes. Their rewrites and one repack filled the pool, and left two files of 1.36 MB. The reserve counted bytes, but the last four tapes had lost 1.18 MB at their ends | 124dab4 |
+| 1024, 1104, 1028, 1032 | Two to ten tapes of a full pool had unreadable labels. Such a copy was detached only with its file on disk. The recalled files took all of the buffer's repack space and had no tape to go to, so the last recalls never started and no tape emptied. The other pool's repack stopped too. In 1104 a user's recall of those files ended the stall; in 1024 users' recalls failed as well, with 503 | 518ebe9 |
+
+A review, not the checker, found that b03b172 trusted an old tape with a blank memory. The checker injected that state and
+passed: its tapes are verified every 10 s, and it accepts wrong copies in a damaged library until the repair ends.
+
+### A buffer node that stopped responding
+
+In the first run of seed 902, buffer-0 stopped answering 2.6 s into a pause of both standbys, and stayed so for 11 minutes,
+until the cluster was stopped. The checker had not paused it. Its process existed and its port accepted connections, but
+`/metrics`, requests that need only the catalog, the heartbeat and the log all ended together. The node was reported as down,
+the audits were incomplete (`not_repaired`, `replay_failed`), and the final checks after the restart were clean. The process
+was gone before anyone looked at its state, so **the cause is not established**.
+
+| Hypothesis | For | Against |
+|---|---|---|
+| `fta cluster pause` in one of the 11 other clusters on the machine sent it SIGSTOP | `strace` shows that the launcher scans all of `/proc` (0.27 s when traced), and only then calls `kill` on the ids. With a `pid_max` of 32,768 they are reused within seconds or tens of seconds, and a signal to a thread's id stops its process | It needs a process to exit, and its id to be reused, within one scan. Not reproduced |
+| A deadlock of the whole process during a catalog stall | The timing | 573 such pauses without the lab's load, and the second run under load, did not repeat it |
+
+The replayer found no violation in any of the three runs under load. With the checker's faults added they missed the gates:
+p99 waits of 62, 99 and 71 s for archiving (limit 50), 82, 144 and 103 s for interactive recalls (65), and 305, 374 and 341 s
+for campaigns (170); the failed run also 60 s for puts (21). They had 53, 892 and 51 refused puts. Each refusal met an injected
+full file system or, in the failed run, too few nodes with space.
