@@ -134,7 +134,7 @@ Status Host::stop_nodes(const std::vector<NodeStatus*>& nodes) {
     scan_processes();
     for (const NodeStatus* node : group) {
       tags.push_back(get_tag(*node));
-      if (node->pid != 0) ::kill(node->pid, SIGTERM);
+      if (node->pid != 0) FTA_TRY(signal_process(node->pid, {tags.back()}, SIGTERM));
     }
     FTA_TRY(resume_processes(tags));
     const double deadline_s = get_monotonic_s() + (is_catalog ? kCatalogStopTimeoutS : kFtadStopTimeoutS);

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -55,9 +56,7 @@ Status signal_until_done(const std::vector<ProcessTag>& tags, int signal,
   for (int empty_scan_count = 0; empty_scan_count++ < 2;) {
     for (const ProcessInfo& process : list_processes(tags)) {
       if (!is_pending(process)) continue;
-      if (::kill(process.pid, signal) != 0 && errno != ESRCH) {
-        return make_system_error("kill", std::to_string(process.pid));
-      }
+      FTA_TRY(signal_process(process.pid, tags, signal));
       if (get_monotonic_s() > deadline_s) {
         return make_error(ErrorCode::timeout, "process {} does not react to signal {}", process.pid, signal);
       }
@@ -127,6 +126,23 @@ std::optional<ProcessInfo> inspect_process(pid_t pid, const std::vector<ProcessT
   if (state.empty() || (state == "Z" && read_labelled_value(directory / "status", "Threads:") == "1"))
     return std::nullopt;
   return ProcessInfo{pid, state == "T" || state == "t", state == "D"};
+}
+
+// The descriptor names one process permanently, and its signal fails once that has exited. So a matching tag, read in
+// between, is that process's.
+Status signal_process(pid_t pid, const std::vector<ProcessTag>& tags, int signal) {
+  const auto descriptor = static_cast<int>(::syscall(SYS_pidfd_open, pid, 0));
+  if (descriptor < 0) {
+    const bool is_no_process = errno == ESRCH || errno == ENOENT || errno == EINVAL;  // The last two: a thread's id.
+    return is_no_process ? Status{} : make_system_error("pidfd_open", std::to_string(pid));
+  }
+  Status status;
+  if (inspect_process(pid, tags) && ::syscall(SYS_pidfd_send_signal, descriptor, signal, nullptr, 0) != 0 &&
+      errno != ESRCH) {
+    status = make_system_error("pidfd_send_signal", std::to_string(pid));
+  }
+  ::close(descriptor);
+  return status;
 }
 
 std::vector<ProcessInfo> list_processes(const std::vector<ProcessTag>& tags) {

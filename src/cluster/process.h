@@ -30,6 +30,9 @@ struct ProcessInfo {
 // Returns nothing unless `pid` is alive and has one of `tags`.
 std::optional<ProcessInfo> inspect_process(pid_t pid, const std::vector<ProcessTag>& tags);
 
+// Does nothing unless `pid` has one of `tags` now. A listed process can have exited, and another have taken its id.
+Status signal_process(pid_t pid, const std::vector<ProcessTag>& tags, int signal);
+
 // Returns the other processes that have one of `tags`.
 std::vector<ProcessInfo> list_processes(const std::vector<ProcessTag>& tags);
 
