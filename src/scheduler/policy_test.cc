@@ -300,6 +300,15 @@ TEST_F(PolicyTest, LimitsTheEarlyRepacksOfTapesOfEqualSize) {
   EXPECT_THAT(decide_mounts().repack_tape_ids, SizeIs(2));
 }
 
+TEST_F(PolicyTest, StartsNoEarlyRepackOfATapeThatAwaitsItsTruncation) {
+  add_drives(10);
+  add_scratch_tapes(100);
+  catalog::TapeInfo& tape = add_written_tape();
+  delete_bytes(tape, 0.7, 100);
+  tape.intact_length = tape.live_bytes;
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+}
+
 TEST_F(PolicyTest, StartsNoMoreRepacksThanTheFreeSpaceHolds) {
   add_drives(16);
   for (int index = 0; index < 5; ++index) delete_bytes(add_written_tape(), 0.3, settings.reclaim_deadline_s);

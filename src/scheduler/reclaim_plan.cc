@@ -106,6 +106,7 @@ void start_early_repacks(const ClusterState& state, const std::vector<ReclaimTas
   for (const ReclaimTask& task : tasks) {
     const TapeState& tape = *task.tape;
     if (tape.live_file_count == 0 || tape.has_mount() || !state.is_mountable(tape)) continue;
+    if (tape.intact_length) continue;  // Its truncation discards the dead bytes after the prefix, with no rewrite.
     // The purge of a large delete may still be emptying the tape.
     if (state.get_age_s(tape.oldest_delete_at_s.value_or(state.now_s)) < state.model.cycle_s) continue;
     const LibraryState& library = state.libraries.at(tape.library_id);
