@@ -139,6 +139,7 @@ the ingest of 2 streams and the shorter ingest do not confirm that.
 
 **The download block of 256 KiB is a regression for concurrent GETs from the page cache.** Except for †, the ranges do not
 overlap on either VM. It was chosen by the rate of one `fta get` alone, where its gain is again inside the other range.
+The block is 512 KiB again.
 
 ## Writes
 

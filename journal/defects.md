@@ -130,6 +130,8 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | With a few pins on each node, an 80 MB and a 1 kB file of one tape wait with idle drives and free space | The policy compared a queue's mean file size with a figure that left out the files above the class limit, which the ledger admits | Nodes report that size range too, and the policy tests the smallest file. That minimum is recomputed after each read mount, or the tape would be mounted repeatedly for the rest. Repack uses the same rule. The simulated lab's day is unchanged, except with the 600 s deadline: one of five seeds at load 3 differs (campaign p99 108 to 112 s, 1% more mounts), as does the one run at load 5 | `test_small_recall_passes_a_file_that_does_not_fit`, `test_file_above_the_recall_share_is_recalled_beside_pins`, `MountsATapeOnlyIfItsSmallestQueuedFileFits` |
 | With one drive and a PUT every 20 s, verification reads 438 MB of a 100 MB tape and does not finish | Each preempted pass restarted at position 0 | The catalog stores the position | `test_verification_finishes_although_it_is_preempted`, `test_verify_position_lasts_until_it_is_reset` |
 | About 160 unmountable tapes whose files have no other usable copy keep the recalls of higher tape ids from being rerouted | Each tick took the first four due tapes in id order | It takes the least recently rerouted, and the leader shuffles a batch that its deadline can cut short | `ReroutesEveryUnusableTapeAlthoughNoQueueMoves` |
+| In a checker run beside eleven other clusters, a buffer node froze as a whole for 11 minutes (seed 902, once) | **Not established.** `fta cluster pause` and `kill` signalled the ids of an earlier scan. With 32,768 ids under that load, one can have gone to a thread of the node. 573 repeats of the preceding fault did not reproduce a deadlock | Signals go through a pidfd, after a second look at the process's tag | `ReachesOnlyAProcessWithTheTag`, `IgnoresTheIdOfAThread` |
+| A released file returns to disk after its tape was cut short: 2 of 25 runs under TSan | The detached copies made the tape mostly dead, which started an early repack before the truncation | A lost tape gets no early repack | `StartsNoEarlyRepackOfATapeThatAwaitsItsTruncation` |
 | The AddressSanitizer build fails | A false warning of GCC 12 in `std::regex` | No regular expression | |
 | An issuer with `base_path` in place of `base_directory` gets all of `/`. `set_directory_protected` with `"protected": true` removes the protection. A bulk delete with `"dry_run": true` deletes | Unknown JSON members were ignored, and the setters' booleans defaulted to false | The issuers file, the admin API, `/api/files/` and bulk delete reject unknown members. The setters require their boolean | `RejectsAnUnknownMemberInTheIssuersFile`, `test_unknown_member_or_missing_state_changes_nothing`, `test_bulk_delete_is_atomic_and_limited` |
 | The control-plane benchmark misses transient wrong bytes | After an Adler-32 mismatch the client starts again at offset 0, and the sink overwrote the first attempt | The sink compares each part | `ReportsWrongBytesThatARetryWouldReplace` |
