@@ -86,3 +86,19 @@ dead bytes remained. The host withheld 118, 119 and 227 CPU-seconds in the secon
 
 The interactive p99 is 1.0 to 2.4 s lower, and the campaign p99 2.2 to 12.1 s higher. The 9% less CPU time of 67d1877 did
 not recur: it is 3 to 8% more, in part on a contended host.
+
+## 518ebe9
+
+The same method, on a host that withheld under 4 CPU-seconds a run. Every run met the gates with no violation, refused put or
+unfinished operation, and left 1.3 to 1.5 GB of dead bytes.
+
+| Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Mounts | Makespan | CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| 100 | baseline | 22.3 | 37.1 | 88.5 | 22.0 | 0.05 | 1,354 | 233.7 | 1,289 |
+| 100 | 518ebe9 | 20.9 | 36.7 | 94.7 | 22.7 | 0.02 | 1,387 | 233.6 | 1,246 |
+| 101 | baseline | 22.2 | 35.8 | 85.0 | 22.3 | 0.02 | 1,458 | 239.3 | 1,232 |
+| 101 | 518ebe9 | 20.6 | 35.9 | 84.1 | 23.0 | 0.02 | 1,489 | 237.8 | 1,244 |
+| 102 | baseline | 20.8 | 34.0 | 74.0 | 21.8 | 0.02 | 1,388 | 230.7 | 1,263 |
+| 102 | 518ebe9 | 20.3 | 36.4 | 76.8 | 22.4 | 0.02 | 1,419 | 231.2 | 1,217 |
+
+The lower interactive p99 of 0719083 did not recur. Only the interactive p50 is consistently lower.
