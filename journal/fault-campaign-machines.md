@@ -117,6 +117,7 @@ its status samples had the alarm for a pool without a scratch tape. Each round r
 | 3cab85f | 750-752 | 85 | 6, 4 | 47,225 | No violation |
 | 3cab85f | 753-755 | 88 | 6, 4 | 49,584 | No violation |
 | 518ebe9 | 1301-1303 | 89 | 6, 4 | 45,107 | No violation |
+| 728e2d0 | 1501-1503 | 88 | 6, 4 | 41,627 | No violation |
 
 A rehearsal of the scripts on one machine (7da40aa, seeds 440-442, 45 s, 2 faults, 18,983 operations) **stalled** in the
 cluster with full pools. Its status resembled that of [seed 416](fault-campaign.md#full-pools), and it was not examined

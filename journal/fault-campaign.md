@@ -265,6 +265,9 @@ generation is above the label's, so the counts are lower bounds. "Old" counts th
 | 518ebe9 | 902 | Under load 5.25 with `--faults` | 36 | 4,092 | Not counted | **A buffer node stopped responding** ([below](#a-buffer-node-that-stopped-responding)) |
 | 518ebe9 | 1253-1255, 1257-1259, 1261, 1262 | 240 s: only pauses of both standbys | 671 | 74,492 | 0 | No violation |
 | 518ebe9 | 902 | The run under load again, to get the state and stacks of such a node | 60 | 55,297 | Not counted | No violation |
+| 728e2d0 | 1401-1421 | Default | 1,215 | 209,704 | 52, 16, 10 | No violation |
+| 728e2d0 | 1424-1456 (every fourth) | Full pools, libraries and tape servers | 437 | 143,859 | 22, 10, 7 | No violation |
+| 728e2d0 | 903 | Under load 5.25 with `--faults` | 56 | 44,641 | Not counted | No violation |
 
 No stall lost data or gave a wrong answer, and none came from a truncation.
 
@@ -289,7 +292,17 @@ was gone before anyone looked at its state, so **the cause is not established**.
 | `fta cluster pause` in one of the 11 other clusters on the machine sent it SIGSTOP | `strace` shows that the launcher scans all of `/proc` (0.27 s when traced), and only then calls `kill` on the ids. With a `pid_max` of 32,768 they are reused within seconds or tens of seconds, and a signal to a thread's id stops its process | It needs a process to exit, and its id to be reused, within one scan. Not reproduced |
 | A deadlock of the whole process during a catalog stall | The timing | 573 such pauses without the lab's load, and the second run under load, did not repeat it |
 
-The replayer found no violation in any of the three runs under load. With the checker's faults added they missed the gates:
-p99 waits of 62, 99 and 71 s for archiving (limit 50), 82, 144 and 103 s for interactive recalls (65), and 305, 374 and 341 s
-for campaigns (170); the failed run also 60 s for puts (21). They had 53, 892 and 51 refused puts. Each refusal met an injected
-full file system or, in the failed run, too few nodes with space.
+3e541cf sends the signals through pidfds, which removes the first possibility. The runs on 728e2d0 had no such node, but
+one case in four runs under load is too rare for that to exclude the second. If it recurs, read the process's state in
+`/proc` and take its stacks before the run ends.
+
+The replayer found no violation in any of the four runs under load. With the checker's faults added all missed the gates:
+
+| Seed | Archive p99 (limit 50 s) | Interactive p99 (65 s) | Campaign p99 (170 s) | Put p99 (21 s) | Refused puts (0) |
+|---|---|---|---|---|---|
+| 901 | 62 | 82 | 305 | 7 | 53 |
+| 902, failed | 99 | 144 | 374 | 60 | 892 |
+| 902 | 71 | 103 | 341 | 17 | 51 |
+| 903 | 58 | 83 | 295 | 7 | 70 |
+
+Each refusal met an injected full file system or, in the failed run, too few nodes with space.
