@@ -292,6 +292,9 @@ was gone before anyone looked at its state, so **the cause is not established**.
 | `fta cluster pause` in one of the 11 other clusters on the machine sent it SIGSTOP | `strace` shows that the launcher scans all of `/proc` (0.27 s when traced), and only then calls `kill` on the ids. With a `pid_max` of 32,768 they are reused within seconds or tens of seconds, and a signal to a thread's id stops its process | It needs a process to exit, and its id to be reused, within one scan. Not reproduced |
 | A deadlock of the whole process during a catalog stall | The timing | 573 such pauses without the lab's load, and the second run under load, did not repeat it |
 
+By reading, `/metrics` and the heartbeat share only the metrics library's locks and the logger's, so a lock of the
+catalog client or the replica table cannot have stopped both.
+
 3e541cf sends the signals through pidfds, which removes the first possibility. The runs on 728e2d0 had no such node, but
 one case in four runs under load is too rare for that to exclude the second. If it recurs, read the process's state in
 `/proc` and take its stacks before the run ends.
