@@ -102,3 +102,20 @@ unfinished operation, and left 1.3 to 1.5 GB of dead bytes.
 | 102 | 518ebe9 | 20.3 | 36.4 | 76.8 | 22.4 | 0.02 | 1,419 | 231.2 | 1,217 |
 
 The lower interactive p99 of 0719083 did not recur. Only the interactive p50 is consistently lower.
+
+## 728e2d0, the final code
+
+The same method. Every run met the gates with no violation, refused put or unfinished operation, and left 1.2 to 1.4 GB of
+dead bytes. The host withheld 342 and 56 CPU-seconds in the first two runs.
+
+| Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Mounts | Makespan | CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| 103 | baseline | 21.5 | 37.6 | 82.8 | 22.3 | 0.20 | 1,414 | 233.7 | 1,392 |
+| 103 | 728e2d0 | 21.0 | 35.7 | 90.5 | 22.6 | 0.03 | 1,411 | 233.9 | 1,234 |
+| 104 | baseline | 21.4 | 34.7 | 83.0 | 22.1 | 0.02 | 1,397 | 235.9 | 1,230 |
+| 104 | 728e2d0 | 20.3 | 33.9 | 84.9 | 22.6 | 0.02 | 1,384 | 228.2 | 1,212 |
+| 105 | baseline | 21.3 | 36.7 | 79.9 | 22.1 | 0.02 | 1,357 | 222.7 | 1,202 |
+| 105 | 728e2d0 | 20.1 | 34.8 | 85.2 | 22.5 | 0.02 | 1,389 | 229.3 | 1,204 |
+
+There is no overall gain. The interactive p99 is 0.8 to 1.9 s lower and the campaign p99 1.9 to 7.7 s higher, as in most of
+the six pairs before.
