@@ -143,6 +143,7 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | `up --wait` succeeds with a member or backup node down, and the next step of a rolling restart stops commits | It ignored the timeout of the standbys, and never checked the backup nodes | It waits for both, and on a timeout fails without stopping a node | `test_wait_fails_while_a_redundant_node_is_down` |
 | No member starts after `max_worker_processes` is raised and lowered again | Each starts as a standby, and only `max_connections` was raised to the control file's value | All five recorded limits are | `test_catalog_starts_after_its_limits_are_lowered` |
 | A maintenance task that always fails appears only in the leader's log | The error was logged and dropped | An alarm after five failures in a row | `test_maintenance_task_that_keeps_failing_raises_an_alarm` |
+| A PUT gets `buffer-full` although two nodes have space: once in `test_writes_avoid_a_failing_disk`, 160 ms after the third node became ready | The gateway's list of nodes lacked that node, and only `too_few_nodes` refreshed the list | Every refusal does, except `buffer_full` with more than eight nodes: there a list per refusal would exceed the catalog's budget of 100 lists a second (estimated, not measured) | `test_put_is_accepted_as_soon_as_a_second_node_with_space_is_healthy`, which fails without the fix |
 
 ## The systemd units
 

@@ -209,15 +209,23 @@ def test_put_without_a_second_node_is_507(cluster):
     wait_until(is_refused_for_placement)
 
 
-@pytest.mark.parametrize("catalog_outage_s", [0, 5])
-def test_put_is_accepted_as_soon_as_a_second_node_is_healthy(cluster, catalog_outage_s):
-    cluster.kill("buffer-1", "buffer-2")
-    wait_until(lambda: cluster.query_catalog("SELECT count(*) FROM nodes WHERE role = 'buffer' AND is_alive") == [(1,)])
+@contextlib.contextmanager
+def freeze_node_list(cluster, dead_names):
+    """Kills the buffer nodes `dead_names`, and stops the periodic refresh of buffer-0 on a list that has them dead."""
+    cluster.kill(*dead_names)
+    wait_until(lambda: cluster.query_catalog("SELECT count(*) FROM nodes WHERE role = 'buffer' AND NOT is_alive")
+               == [(len(dead_names),)])
     cluster.kill("buffer-0")  # Its next list of nodes is then certain to lack the others.
     cluster.start("buffer-0")
     cluster.wait_until_healthy("buffer-0")
     with cluster.arm_fault_point("membership.before_refresh", "pause", node_names=["buffer-0"]) as point:
         point.wait_until_reached()
+        yield
+
+
+@pytest.mark.parametrize("catalog_outage_s", [0, 5])
+def test_put_is_accepted_as_soon_as_a_second_node_is_healthy(cluster, catalog_outage_s):
+    with freeze_node_list(cluster, ["buffer-1", "buffer-2"]):
         cluster.start("buffer-1")
         cluster.wait_until_healthy("buffer-1")
         with concurrent.futures.ThreadPoolExecutor() as executor:
@@ -225,6 +233,16 @@ def test_put_is_accepted_as_soon_as_a_second_node_is_healthy(cluster, catalog_ou
                 upload = executor.submit(cluster.write_file, "/file", b"content", endpoint=0)
                 time.sleep(catalog_outage_s)
             upload.result()
+
+
+def test_put_is_accepted_as_soon_as_a_second_node_with_space_is_healthy(cluster):
+    with freeze_node_list(cluster, ["buffer-2"]), \
+            cluster.arm_fault_point("disk.full", "error", node_names=["buffer-0"]):
+        check_problem(cluster.put("/file", b"content", endpoint=0), 507, "No space left")  # During the write.
+        check_problem(cluster.put("/file", b"content", endpoint=0), 507, "No space left")  # At the reservation.
+        cluster.start("buffer-2")
+        cluster.wait_until_healthy("buffer-2")
+        cluster.write_file("/file", b"content", endpoint=0)
 
 
 @pytest.mark.settings(catalog_members=1, catalog_wait_s=2)
