@@ -18,10 +18,9 @@ Status SpaceLedger::reserve_bytes(SpaceClass space_class, int64_t reserved_bytes
   Claim& claim = account.claim;
   if (now_s > claim.expires_at_s) claim = {};
   const bool is_claimant = total_bytes >= claim.size;
-  const int64_t limit_bytes = get_limit_bytes(space_class);
-  const bool may_exceed_limit = total_bytes > limit_bytes && account.held_bytes - reserved_bytes <= limit_bytes;
   const int64_t available_bytes =
-      (may_exceed_limit ? capacity_bytes_ - get_total_held_bytes() : get_available_bytes(space_class)) -
+      (may_exceed_limit(space_class, reserved_bytes, total_bytes) ? get_free_bytes()
+                                                                  : get_available_bytes(space_class)) -
       (is_claimant ? 0 : claim.withheld_bytes);
 
   if (total_bytes - reserved_bytes > available_bytes) {
@@ -61,7 +60,7 @@ int64_t SpaceLedger::get_total_held_bytes() const {
 
 int64_t SpaceLedger::get_available_bytes(SpaceClass space_class) const {
   const Account& own = get_account(space_class);
-  const int64_t free_bytes = capacity_bytes_ - get_total_held_bytes();
+  const int64_t free_bytes = get_free_bytes();
   int64_t shared_bytes = free_bytes;
   for (const Account& other : accounts_) {
     if (&other != &own) shared_bytes -= std::max<int64_t>(other.floor_bytes - other.held_bytes, 0);
@@ -71,13 +70,16 @@ int64_t SpaceLedger::get_available_bytes(SpaceClass space_class) const {
 
 int64_t SpaceLedger::get_max_file_bytes(SpaceClass space_class) const {
   const int64_t available_bytes = get_available_bytes(space_class);
-  return available_bytes < get_limit_bytes(space_class) ? available_bytes : capacity_bytes_ - get_total_held_bytes();
+  return available_bytes < get_limit_bytes(space_class) ? available_bytes : get_free_bytes();
 }
 
 int64_t SpaceLedger::get_max_oversize_bytes(SpaceClass space_class) const {
+  return may_exceed_limit(space_class, 0, get_free_bytes()) ? get_free_bytes() : 0;
+}
+
+bool SpaceLedger::may_exceed_limit(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes) const {
   const int64_t limit_bytes = get_limit_bytes(space_class);
-  const int64_t free_bytes = capacity_bytes_ - get_total_held_bytes();
-  return get_held_bytes(space_class) <= limit_bytes && free_bytes > limit_bytes ? free_bytes : 0;
+  return total_bytes > limit_bytes && get_held_bytes(space_class) - reserved_bytes <= limit_bytes;
 }
 
 int64_t SpaceLedger::get_limit_bytes(SpaceClass space_class) const {

@@ -60,6 +60,9 @@ class SpaceLedger {
     Claim claim;
   };
 
+  int64_t get_free_bytes() const { return capacity_bytes_ - get_total_held_bytes(); }
+  // Whether a file of `total_bytes` is above the limit of its class, and the other files of the class are within it.
+  bool may_exceed_limit(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes) const;
   Account& get_account(SpaceClass space_class) { return accounts_[static_cast<int>(space_class)]; }
   const Account& get_account(SpaceClass space_class) const { return accounts_[static_cast<int>(space_class)]; }
 

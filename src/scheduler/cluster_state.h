@@ -36,7 +36,9 @@ struct TapeState : catalog::TapeInfo {
   int64_t get_free_bytes() const { return capacity_bytes - end_position; }
   bool has_mount() const { return drive != nullptr && drive->mount && drive->mount->tape_id == tape_id; }
   bool is_loaded_and_idle() const { return drive != nullptr && drive->is_usable && !drive->mount; }
-  bool is_appendable() const { return !is_full && !is_repacking && !is_disabled && !intact_length; }
+  // A repack or a truncation is about to replace its content, so it needs no write, erase or verification.
+  bool is_being_reclaimed() const { return is_repacking || intact_length; }
+  bool is_appendable() const { return !is_full && !is_disabled && !is_being_reclaimed(); }
 };
 
 // Exponentially decaying sums over the recorded batches of a pool's write mounts.

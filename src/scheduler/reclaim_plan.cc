@@ -26,8 +26,7 @@ struct ReclaimTask {
 };
 
 bool needs_erase(const TapeState& tape) {
-  return tape.is_scratch ? tape.dead_bytes > 0 || tape.tail_since_s
-                         : tape.tail_since_s && !tape.is_repacking && !tape.intact_length;
+  return tape.is_scratch ? tape.dead_bytes > 0 || tape.tail_since_s : tape.tail_since_s && !tape.is_being_reclaimed();
 }
 
 double get_dead_ratio(const TapeState& tape) {

@@ -6,7 +6,7 @@ namespace fta::scheduler {
 
 bool needs_verify(const ClusterState& state, const TapeState& tape) {
   const double interval_s = state.settings.tape_verify_interval_s;
-  return interval_s > 0 && tape.live_file_count > 0 && !tape.is_repacking && !tape.intact_length &&
+  return interval_s > 0 && tape.live_file_count > 0 && !tape.is_being_reclaimed() &&
          state.get_age_s(tape.verified_at_s) >= interval_s;
 }
 

@@ -46,6 +46,9 @@ RETURN make_error('fenced', 'the ' || token || ' has been revoked');
 CREATE FUNCTION make_item_count(item_count bigint) RETURNS jsonb LANGUAGE sql STABLE
 RETURN jsonb_build_object('item_count', item_count);
 
+-- Equals tape::kLabelBytes.
+CREATE FUNCTION get_label_bytes() RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 67;
+
 CREATE FUNCTION get_time() RETURNS float8 LANGUAGE sql STABLE RETURN date_part('epoch', statement_timestamp());
 
 CREATE FUNCTION get_uptime() RETURNS float8 LANGUAGE plpgsql STABLE AS $$

@@ -82,7 +82,7 @@ DECLARE
   mount mounts := lock_mount(request);
   claim bigint := request->>'claim_id';
   pool int := (SELECT pool_id FROM tapes WHERE tape_id = mount.tape_id);
-  blank_bytes bigint := (SELECT capacity_bytes - 100 FROM tapes WHERE tape_id = mount.tape_id);  -- Less the label.
+  blank_bytes bigint := (SELECT capacity_bytes - get_label_bytes() FROM tapes WHERE tape_id = mount.tape_id);
   max_bypass_s float8 := request->>'max_bypass_s';
   may_wait boolean := (SELECT has_spare_drives FROM libraries WHERE library_id = (SELECT library_id FROM tapes WHERE tape_id = mount.tape_id));
   stored_dataset_ids bigint[] := coalesce((SELECT dataset_ids FROM tape_datasets WHERE tape_id = mount.tape_id), '{}');

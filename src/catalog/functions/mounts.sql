@@ -95,6 +95,23 @@ BEGIN
   ORDER BY drive_id FOR UPDATE;
 END $$;
 
+-- Makes the leader recompute the smallest file of the tape's recall queues, because a mount may have read it.
+CREATE FUNCTION invalidate_min_file_bytes(id int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO queue_deltas
+  SELECT kind, key, user_name, 0, 0, oldest_at_s, max_file_bytes, min_position, max_position, min_request_file_count, -1
+  FROM queue_summaries WHERE kind = 'recall' AND key = id AND min_file_bytes < max_file_bytes;
+END $$;
+
+-- Ends the delay of the sweeps of salvageable tapes, because a pool without space detaches more; see detach_lost_segments.
+CREATE FUNCTION resume_salvage_sweeps() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE repack_cursors SET resume_at_uptime_s = 0
+  WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM repack_cursors sweep
+                             WHERE tape_id > 0 AND (SELECT has_salvageable_data FROM tapes WHERE tape_id = sweep.tape_id)
+                             FOR UPDATE SKIP LOCKED));
+END $$;
+
 CREATE FUNCTION end_mount(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   mount mounts;
@@ -114,18 +131,9 @@ BEGIN
                    failed_load_count = CASE WHEN mount.has_begun THEN 0 ELSE failed_load_count + has_failed::int END,
                    failed_drive_id = CASE WHEN has_failed THEN mount.drive_id END
   WHERE tape_id = mount.tape_id AND mount.kind <> 'unload';
-  IF mount.kind = 'read' THEN  -- The smallest file of a queue that remains may have been read.
-    INSERT INTO queue_deltas
-    SELECT kind, key, user_name, 0, 0, oldest_at_s, max_file_bytes, min_position, max_position, min_request_file_count, -1
-    FROM queue_summaries WHERE kind = 'recall' AND key = mount.tape_id AND min_file_bytes < max_file_bytes;
-  END IF;
+  IF mount.kind = 'read' THEN PERFORM invalidate_min_file_bytes(mount.tape_id); END IF;
   PERFORM store_drive_status(request->'status');
-  IF (request->'is_tape_full')::boolean THEN  -- A pool without space detaches more; see detach_lost_segments.
-    UPDATE repack_cursors SET resume_at_uptime_s = 0
-    WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM repack_cursors sweep
-                               WHERE tape_id > 0 AND (SELECT has_salvageable_data FROM tapes WHERE tape_id = sweep.tape_id)
-                               FOR UPDATE SKIP LOCKED));
-  END IF;
+  IF (request->'is_tape_full')::boolean THEN PERFORM resume_salvage_sweeps(); END IF;
   RETURN '{}';
 END $$;
 

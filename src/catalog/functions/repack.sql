@@ -79,7 +79,7 @@ BEGIN
                    end_position = new_end_position, last_file_id = last_segment.file_id, intact_length = NULL,
                    has_salvageable_data = false, is_full = false, verified_at_s = 0, verify_position = 0,
                    tail_since_s = coalesce(tail_since_s, get_time()),
-                   dead_bytes = least(dead_bytes, greatest(0, new_end_position - 100
+                   dead_bytes = least(dead_bytes, greatest(0, new_end_position - get_label_bytes()
                                                               - (SELECT sum(length) FROM segments WHERE tape_id = tape.tape_id)))
   WHERE tape_id = tape.tape_id;
   RETURN true;
@@ -101,5 +101,6 @@ BEGIN
                    is_full = false, is_repacking = false, intact_length = NULL, has_salvageable_data = false, verify_position = 0
   WHERE tape_id = ANY (tape_ids) AND (SELECT true FROM segments WHERE tape_id = tapes.tape_id LIMIT 1) IS NULL;
   GET DIAGNOSTICS reclaimed_count = ROW_COUNT;
-  RETURN make_item_count(reclaimed_count + (SELECT count(*) FILTER (WHERE truncate_tape(tapes)) FROM tapes WHERE tape_id = ANY (tape_ids)));
+  RETURN make_item_count(reclaimed_count + (SELECT count(*) FILTER (WHERE truncate_tape(tapes)) FROM tapes
+                                            WHERE tape_id = ANY (tape_ids) AND intact_length IS NOT NULL));
 END $$;
