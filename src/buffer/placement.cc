@@ -102,9 +102,4 @@ Status place_replicas(std::span<const NodeInfo> nodes, PlacementRequest request,
                     request.replica_count, usable_domains.size(), other_cause);
 }
 
-bool needs_current_nodes(const Error& error, std::span<const NodeInfo> nodes) {
-  return error.code != ErrorCode::buffer_full ||
-         std::ranges::count_if(nodes, accepts_replicas) <= kMaxExpectedRefusalCount;
-}
-
 }  // namespace fta::buffer

@@ -39,8 +39,4 @@ double draw_read_cost(const catalog::NodeInfo& node, std::mt19937_64& random);
 Status place_replicas(std::span<const catalog::NodeInfo> nodes, PlacementRequest request,
                       const std::function<Status(const catalog::NodeInfo&)>& reserve);
 
-// Whether an error of place_replicas is worth a second attempt with a current list, which can have a node that `nodes`
-// lacks. Not in a large cluster that is full: a list for each refusal would overload the catalog.
-bool needs_current_nodes(const Error& error, std::span<const catalog::NodeInfo> nodes);
-
 }  // namespace fta::buffer

@@ -76,14 +76,6 @@ TEST(Placement, NamesTheCauseOfARefusal) {
   EXPECT_EQ(place_upload(nodes, 10).error().code, ErrorCode::too_few_nodes);
 }
 
-TEST(Placement, NeedsCurrentNodesUnlessALargeClusterIsFull) {
-  std::vector<NodeInfo> nodes(9, make_node(1, "a", 0));
-  EXPECT_FALSE(needs_current_nodes({ErrorCode::buffer_full, ""}, nodes));
-  EXPECT_TRUE(needs_current_nodes({ErrorCode::too_few_nodes, ""}, nodes));
-  nodes[0].is_ready = false;
-  EXPECT_TRUE(needs_current_nodes({ErrorCode::buffer_full, ""}, nodes));
-}
-
 TEST(Placement, ChoosesInProportionToAvailableBytes) {
   const std::vector nodes = {make_node(1, "a", 900), make_node(2, "b", 100)};
   std::mt19937_64 random(1);

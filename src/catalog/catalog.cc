@@ -71,7 +71,8 @@ class Catalog::Implementation {
     if (!queue.calls.empty()) queue.calls.front()->changed.notify_one();
   }
 
-  void run_batch(const std::string& function, CallQueue& queue, std::unique_lock<std::mutex>& lock) {
+  // An exception ends the process: if a request handler caught it, the batch's other callers would wait forever.
+  void run_batch(const std::string& function, CallQueue& queue, std::unique_lock<std::mutex>& lock) noexcept {
     std::vector<Call*> batch;
     for (size_t byte_count = 0;
          !queue.calls.empty() && batch.size() < kMaxBatchRequestCount && byte_count < kMaxBatchBytes;) {

@@ -72,8 +72,9 @@ Result<json::array> Transport::execute_with_retries(const std::string& function,
   }
 }
 
+// An exception ends the process: if a request handler caught it, the lane would lose a connection for good.
 Result<json::array> Transport::attempt_batch(const std::string& function, Lane lane, const std::string& requests,
-                                             double deadline_s) {
+                                             double deadline_s) noexcept {
   PooledConnection pooled = FTA_TRY(acquire_connection(lane, deadline_s));
   if (lane == Lane::control) deadline_s = std::min(deadline_s, get_monotonic_s() + probe_timeout_s_);
   const AbandonCheck should_abandon = [&] {

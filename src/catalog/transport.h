@@ -41,7 +41,7 @@ class Transport {
   };
 
   Result<json::array> attempt_batch(const std::string& function, Lane lane, const std::string& requests,
-                                    double deadline_s);
+                                    double deadline_s) noexcept;
   Result<json::array> execute_batch(Connection& connection, const std::string& function, const std::string& requests,
                                     bool is_replicated, const AbandonCheck& should_abandon);
   Result<PooledConnection> acquire_connection(Lane lane, double deadline_s);

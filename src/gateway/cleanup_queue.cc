@@ -7,7 +7,9 @@
 namespace fta::gateway {
 
 void CleanupQueue::add_task(Task task) {
-  free_slots_.acquire();
+  std::unique_lock lock(mutex_);
+  task_finished_.wait(lock, [&] { return task_count_ < kMaxTaskCount; });
+  ++task_count_;
   pool_.start_task([this, task = std::move(task)] { attempt_task(task); });
 }
 
@@ -19,7 +21,9 @@ void CleanupQueue::attempt_task(const Task& task) {
     return pool_.start_task([this, task] { attempt_task(task); });
   }
   if (!status) spdlog::error("cleanup after a failed request failed: {}", status.error().message);
-  free_slots_.release();
+  const std::lock_guard lock(mutex_);
+  --task_count_;
+  task_finished_.notify_one();
 }
 
 }  // namespace fta::gateway

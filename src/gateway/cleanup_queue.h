@@ -1,7 +1,8 @@
 #pragma once
 
+#include <condition_variable>
 #include <functional>
-#include <semaphore>
+#include <mutex>
 
 #include "common/result.h"
 #include "common/task_pool.h"
@@ -15,6 +16,11 @@ class CleanupQueue {
   static constexpr size_t kMaxTaskCount = 100'000;
   using Task = std::function<Status()>;
 
+  // Starts the thread now, so that add_task works also when the process has reached its thread limit.
+  CleanupQueue() {
+    pool_.start_task([] {});
+  }
+
   // Runs `task` on the queue's thread, and again after each retryable error. Blocks while the queue is full. Tasks that
   // remain at destruction are dropped.
   void add_task(Task task);
@@ -22,7 +28,9 @@ class CleanupQueue {
  private:
   void attempt_task(const Task& task);
 
-  std::counting_semaphore<> free_slots_{kMaxTaskCount};
+  std::mutex mutex_;
+  std::condition_variable task_finished_;
+  size_t task_count_ = 0;
   TaskPool pool_{1};
 };
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "buffer/placement.h"
 #include "common/checksum.h"
 #include "common/fault_point.h"
 #include "common/path.h"
@@ -31,12 +30,10 @@ class FileStorer {
   Result<catalog::UploadOutcome> store_file() {
     if (request_.size == 0) return commit_empty_file();
     FTA_TRY(check_size(request_.size.value_or(0)));
-    catalog::Membership& membership = gateway_.context.membership;
-    const auto nodes = membership.get_nodes();
     auto upload = gateway_.buffer.open_upload(request_.size);
-    // The list of nodes lags, so a refusal needs a current one, also across a failover.
-    if (!upload && buffer::needs_current_nodes(upload.error(), nodes->nodes)) {
-      FTA_TRY(membership.refresh_nodes(gateway_.get_settings().catalog_wait_s));
+    // The list of nodes lags, so a refusal for lack of nodes needs a current one, also across a failover.
+    if (!upload && upload.error().code == ErrorCode::too_few_nodes) {
+      FTA_TRY(gateway_.context.membership.refresh_nodes(gateway_.get_settings().catalog_wait_s));
       upload = gateway_.buffer.open_upload(request_.size);
     }
     if (!upload) {
