@@ -35,7 +35,7 @@ Result<AuditPlan> plan_audit(const node::NodeContext& context) {
   for (const catalog::NodeInfo& node : FTA_TRY(context.get_catalog().call(catalog::ListNodes{})).nodes) {
     if (library_by_node.contains(node.name)) plan[library_by_node[node.name]].push_back(node);
     if (node.role != Role::buffer) continue;
-    const bool is_retired = node.is_removed || (node.is_draining && !node.is_alive && node.buffer.used_bytes == 0);
+    const bool is_retired = node.is_removed || (node.is_drained && !node.is_alive);
     is_retired ? void(plan.erase(node.name)) : plan[node.name].push_back(node);
   }
   return plan;
@@ -48,8 +48,8 @@ Result<AuditReport> audit_node(const node::NodeContext& context, const catalog::
   const std::stop_callback forward_stop(stop, [&] { call.request_stop(); });
   const std::jthread lease_watcher = run_periodically(kLeaseCheckIntervalS, [&](const std::stop_token&) {
     const auto list = context.membership.get_nodes();
-    const auto current = std::ranges::find(list->nodes, node.node_id, &catalog::NodeInfo::node_id);
-    if (current != list->nodes.end() && !current->is_alive && current->heartbeat_count >= node.heartbeat_count)
+    const catalog::NodeInfo* current = catalog::find_node(*list, node.node_id);
+    if (current != nullptr && !current->is_alive && current->heartbeat_count >= node.heartbeat_count)
       call.request_stop();
   });
   auto report = context.call_node<AuditReport>(node.url + kAuditPath, request, kAuditTimeoutS, call.get_token());

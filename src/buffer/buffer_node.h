@@ -17,7 +17,8 @@ class BufferNode {
   ~BufferNode();
 
   // Places and reserves two replicas in different failure domains. `size` is empty for a chunked upload, whose
-  // reservations grow as it is written. Errors: buffer_full, too_few_nodes, too_large (no two nodes can ever hold it).
+  // reservations grow as it is written. Errors: buffer_full, too_few_nodes, too_large (no two nodes can ever hold it),
+  // unavailable (the catalog has not answered in catalog_wait_s).
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
 
   ReplicaClient& get_replica_client();

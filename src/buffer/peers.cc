@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "buffer/replica_file.h"
 #include "common/clock.h"
+#include "common/fault_point.h"
 
 namespace fta::buffer {
 namespace {
@@ -169,12 +171,20 @@ bool Peers::is_reachable(const std::string& url) const {
   return !unreachable_urls_.contains(url);
 }
 
+void Peers::wait_until_reachable(const std::vector<std::string>& urls, double timeout_s) const {
+  std::unique_lock lock(mutex_);
+  probed_.wait_for(lock, Seconds(timeout_s), [&] {
+    return std::ranges::none_of(urls, [&](const std::string& url) { return unreachable_urls_.contains(url); });
+  });
+}
+
 void Peers::mark_unreachable(const std::string& url, const Error& error) {
   const std::lock_guard lock(mutex_);
   if (unreachable_urls_.insert(url).second) spdlog::warn("buffer node {} is unreachable: {}", url, error.message);
 }
 
 void Peers::probe_nodes() {
+  FTA_FAULT_POINT("peers.before_probe");
   std::set<std::string> unresponsive_urls;
   for (auto& [url, probe] : probes_) {
     if (probe.wait_for(Seconds(0)) != std::future_status::ready) continue;
@@ -190,6 +200,7 @@ void Peers::probe_nodes() {
 
   std::unique_lock lock(mutex_);
   std::erase_if(unreachable_urls_, std::not_fn(is_member_));
+  probed_.notify_all();
   std::set<std::string> urls = unreachable_urls_;
   for (Connection* connection : connections_) {
     if (connection->blocked_since_s > get_monotonic_s() - kBlockedBeforeProbeS) continue;

@@ -1,12 +1,14 @@
 // Streams to other buffer nodes, and the detection of nodes that have stopped answering.
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <future>
 #include <map>
 #include <mutex>
 #include <set>
 #include <thread>
+#include <vector>
 
 #include "buffer/replica_sink.h"
 #include "http/client.h"
@@ -29,6 +31,8 @@ class Peers {
   Result<std::unique_ptr<ReplicaReader>> open_reader(const std::string& url, const ReadRequest& request);
 
   bool is_reachable(const std::string& url) const;
+  // Returns once all `urls` are reachable, or after `timeout_s`.
+  void wait_until_reachable(const std::vector<std::string>& urls, double timeout_s) const;
 
  private:
   class Connection;
@@ -44,6 +48,7 @@ class Peers {
   mutable std::mutex mutex_;
   std::set<Connection*> connections_;
   std::set<std::string> unreachable_urls_;
+  mutable std::condition_variable probed_;
   std::map<std::string, std::future<Result<http::Response>>> probes_;  // Of the prober thread.
   std::jthread prober_;
 };

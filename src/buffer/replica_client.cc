@@ -16,12 +16,6 @@ using catalog::NodeInfo;
 using catalog::ReplicaLocation;
 
 constexpr int kUploadReplicaCount = 2;
-constexpr double kRefreshTimeoutS = 2;
-
-const NodeInfo* find_node(const catalog::NodeList& list, NodeId node_id) {
-  const auto found = std::ranges::find(list.nodes, node_id, &NodeInfo::node_id);
-  return found == list.nodes.end() ? nullptr : &*found;
-}
 
 bool is_member(const catalog::Membership& membership, const std::string& url) {
   return std::ranges::any_of(membership.get_nodes()->nodes,
@@ -157,6 +151,27 @@ Result<std::unique_ptr<ReplicaWriter>> ReplicaClient::open_writer(const FileReco
 
 Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t> size) {
   if (size.value_or(1) <= 0) return make_error(ErrorCode::invalid_argument, "size {} is not positive", *size);
+  std::set<NodeId> answered_ids;
+  auto upload = place_upload(size, answered_ids);
+  if (upload || upload.error().code == ErrorCode::too_large) return upload;
+  // In a large cluster that is full, a list for each refusal would overload the catalog.
+  if (upload.error().code == ErrorCode::buffer_full && answered_ids.size() >= kMaxExpectedRefusalCount) return upload;
+
+  // The list of nodes and the probes both lag behind a node's start, so a refusal needs current ones.
+  const Settings& settings = context_.config.settings;
+  FTA_TRY(context_.membership.refresh_nodes(settings.catalog_wait_s));
+  const auto list = context_.membership.get_nodes();
+  std::vector<std::string> unanswered_urls;
+  for (const NodeInfo& node : list->nodes) {
+    if (accepts_replicas(node) && !answered_ids.contains(node.node_id)) unanswered_urls.push_back(node.url);
+  }
+  if (unanswered_urls.empty()) return upload;
+  peers_->wait_until_reachable(unanswered_urls, settings.peer_timeout_s);
+  return place_upload(size, answered_ids);
+}
+
+Result<std::unique_ptr<Upload>> ReplicaClient::place_upload(std::optional<int64_t> size,
+                                                            std::set<NodeId>& answered_ids) {
   catalog::Membership& membership = context_.membership;
   const PlacementRequest placement{.size = size.value_or(1),
                                    .replica_count = kUploadReplicaCount,
@@ -165,8 +180,9 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   auto upload = std::make_unique<ReplicatedUpload>(membership.get_id_generator().generate_id<FileId>(), size);
   FTA_TRY(place_replicas(membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
     const ReplicaKey key{membership.get_id_generator().generate_id<ReplicaId>(), upload->id};
-    upload->sinks.add_sink(FTA_TRY(open_sink(node, {.key = key, .size = size})),
-                           node.node_id == membership.get_node_id());
+    auto sink = open_sink(node, {.key = key, .size = size});
+    if (sink || sink.error().code == ErrorCode::buffer_full) answered_ids.insert(node.node_id);
+    upload->sinks.add_sink(FTA_TRY(std::move(sink)), node.node_id == membership.get_node_id());
     upload->locations.push_back({key.replica_id, node.node_id});
     return {};
   }));
@@ -175,14 +191,7 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
 
 Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_replica(NodeId node_id, const ReadRequest& request) {
   if (local_ != nullptr && node_id == context_.membership.get_node_id()) return local_->open_reader(request);
-  // In a large cluster the list can be tens of seconds old, and lack a node that has just joined.
-  if (find_node(*context_.membership.get_nodes(), node_id) == nullptr) {
-    FTA_TRY(context_.membership.refresh_nodes(kRefreshTimeoutS));
-  }
-  const auto nodes = context_.membership.get_nodes();
-  const NodeInfo* node = find_node(*nodes, node_id);
-  if (node == nullptr) return make_error(ErrorCode::unavailable, "buffer node {} is not known yet", node_id);
-  return peers_->open_reader(node->url, request);
+  return peers_->open_reader(FTA_TRY(context_.membership.look_up_url(node_id)), request);
 }
 
 Result<std::unique_ptr<ReplicaSink>> ReplicaClient::open_sink(const NodeInfo& node, const SinkRequest& request) {

@@ -14,9 +14,8 @@ constexpr double kRetryDelayS = 0.5;
 
 bool is_draining(const catalog::Membership& membership) {
   const auto nodes = membership.get_nodes();
-  return std::ranges::any_of(nodes->nodes, [&](const catalog::NodeInfo& node) {
-    return node.node_id == membership.get_node_id() && node.is_draining;
-  });
+  const catalog::NodeInfo* node = catalog::find_node(*nodes, membership.get_node_id());
+  return node != nullptr && node->is_draining;
 }
 
 }  // namespace

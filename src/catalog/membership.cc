@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <random>
 
 #include "catalog/retry.h"
@@ -14,6 +15,7 @@ namespace fta::catalog {
 namespace {
 
 constexpr int kNodeStateVersion = 1;
+constexpr double kLookUpTimeoutS = 2;
 
 // The content of node.json.
 struct NodeState {
@@ -49,6 +51,11 @@ Result<CatalogPosition> read_position(const std::filesystem::path& path, const C
 }
 
 }  // namespace
+
+const NodeInfo* find_node(const NodeList& list, NodeId node_id) {
+  const auto found = std::ranges::find(list.nodes, node_id, &NodeInfo::node_id);
+  return found == list.nodes.end() ? nullptr : &*found;
+}
 
 Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config, const NodeConfig& node) {
   std::unique_ptr<Membership> self(new Membership);
@@ -147,6 +154,13 @@ Status Membership::refresh_nodes(double timeout_s) {
 std::shared_ptr<const NodeList> Membership::get_nodes() const {
   const std::lock_guard lock(nodes_mutex_);
   return nodes_;
+}
+
+Result<std::string> Membership::look_up_url(NodeId node_id) {
+  if (find_node(*get_nodes(), node_id) == nullptr) FTA_TRY(refresh_nodes(kLookUpTimeoutS));
+  const auto list = get_nodes();
+  if (const NodeInfo* node = find_node(*list, node_id)) return node->url;
+  return make_error(ErrorCode::unavailable, "node {} is not known yet", node_id);
 }
 
 void Membership::set_reporter(std::function<void(NodeReport&)> reporter) {

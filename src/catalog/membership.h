@@ -12,6 +12,9 @@
 
 namespace fta::catalog {
 
+// Returns null if `list` lacks the node.
+const NodeInfo* find_node(const NodeList& list, NodeId node_id);
+
 // Thread-safe. Terminates the process with kHaltExitStatus when it must not go on (R7), or has been superseded.
 class Membership {
  public:
@@ -35,6 +38,9 @@ class Membership {
 
   // Makes get_nodes at least as recent as this call. Concurrent calls share one catalog call.
   Status refresh_nodes(double timeout_s);
+
+  // Refreshes the list if it lacks the node, as it does for a while after the node's first start.
+  Result<std::string> look_up_url(NodeId node_id);
 
   // `reporter` fills in each heartbeat's report, on the heartbeat thread; it must not block. Pass nullptr before
   // destroying what it refers to. The first report is sent by this call, so a node that is ready has reported.

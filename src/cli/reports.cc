@@ -94,9 +94,9 @@ Status list_nodes(const Session& session) {
   std::vector<NodeRow> rows;
   for (const catalog::NodeInfo& node : list.nodes) {
     if (node.is_removed) continue;
-    const char* state = !node.is_alive     ? "dead"
-                        : !node.is_ready   ? "starting"
-                        : node.is_draining ? (node.buffer.used_bytes > 0 ? "draining" : "drained")
+    const char* state = !node.is_alive                                ? "dead"
+                        : !node.is_ready                              ? "starting"
+                        : node.is_draining                            ? (node.is_drained ? "drained" : "draining")
                         : node.incarnation == list.leader_incarnation ? "leader"
                                                                       : "up";
     NodeRow& row = rows.emplace_back(NodeRow{node.name, node.role, state, node.failure_domain, {}, {}, node.url});

@@ -61,12 +61,11 @@ std::optional<std::string> choose_redirect(const Call& call, const catalog::Entr
     return std::nullopt;
   }
   const NodeId node_id = entry.replicas[std::random_device()() % entry.replicas.size()].node_id;
-  const auto node_list = context.membership.get_nodes();
-  const auto node = std::ranges::find(node_list->nodes, node_id, &catalog::NodeInfo::node_id);
-  if (node == node_list->nodes.end()) return std::nullopt;
+  const Result<std::string> node_url = context.membership.look_up_url(node_id);
+  if (!node_url) return std::nullopt;  // This node may still be able to read the other replica.
   // The signature covers the path, not the file id, so that a replacement in between does not turn into a 404.
   const std::string signature = context.tokens.sign_url("GET", call.path, kSignedUrlLifetimeS);
-  return node->url + http::encode_path(call.path) + http::format_query({{kSignatureParameter, signature}});
+  return *node_url + http::encode_path(call.path) + http::format_query({{kSignatureParameter, signature}});
 }
 
 std::string format_content_range(const ByteRange& range, int64_t file_size) {

@@ -31,12 +31,8 @@ class FileStorer {
     if (request_.size == 0) return commit_empty_file();
     FTA_TRY(check_size(request_.size.value_or(0)));
     auto upload = gateway_.buffer.open_upload(request_.size);
-    // The list of nodes lags, so a refusal for lack of nodes needs a current one, also across a failover.
-    if (!upload && upload.error().code == ErrorCode::too_few_nodes) {
-      FTA_TRY(gateway_.context.membership.refresh_nodes(gateway_.get_settings().catalog_wait_s));
-      upload = gateway_.buffer.open_upload(request_.size);
-    }
     if (!upload) {
+      if (upload.error().code == ErrorCode::unavailable) return tl::unexpected(upload.error());
       // A repeat gets its first outcome, and a conflict its own error, whatever the state of the buffer.
       const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(make_begin_operation()));
       if (outcome.is_stored) return outcome;

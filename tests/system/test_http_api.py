@@ -7,6 +7,7 @@ import email
 import http.client
 import json
 import os
+import shutil
 import socket
 import time
 import urllib.parse
@@ -243,6 +244,34 @@ def test_put_is_accepted_as_soon_as_a_second_node_with_space_is_healthy(cluster)
         cluster.start("buffer-2")
         cluster.wait_until_healthy("buffer-2")
         cluster.write_file("/file", b"content", endpoint=0)
+
+
+@pytest.mark.settings(buffer_nodes=2, peer_timeout_s=30, lease_timeout_s=60)
+def test_put_waits_for_the_probe_of_a_restarted_node(cluster):
+    cluster.write_file("/first", b"content", endpoint=0)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with cluster.arm_fault_point("peers.before_probe", "pause", node_names=["buffer-0"]) as point:
+            point.wait_until_reached()
+            cluster.kill("buffer-1")
+            upload = executor.submit(cluster.write_file, "/second", b"content", endpoint=0)
+            wait_until(lambda: "is unreachable" in cluster.read_log("buffer-0"))
+            cluster.start("buffer-1")
+            cluster.wait_until_healthy("buffer-1")
+        upload.result()
+
+
+@pytest.mark.settings(redirect_threshold_bytes=1)
+def test_get_is_redirected_to_a_node_that_has_just_joined(cluster):
+    cluster.run_fta("node", "drain", "buffer-0")
+    cluster.kill("buffer-2")  # Without its row and its data, the next start is a first start.
+    cluster.query_catalog("DELETE FROM nodes WHERE name = 'buffer-2'")
+    shutil.rmtree(cluster.get_data_directory("buffer-2"))
+    with freeze_node_list(cluster, []):
+        cluster.up()
+        cluster.write_file("/file", b"content", endpoint=2)
+        responses = [cluster.get("/file", endpoint=0, allow_redirects=False) for _ in range(40)]
+    assert {response.headers.get("Location", "").split("/file")[0] for response in responses} == {
+        *cluster.endpoints[1:]}
 
 
 @pytest.mark.settings(catalog_members=1, catalog_wait_s=2)

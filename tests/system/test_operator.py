@@ -179,6 +179,19 @@ def test_drained_node_holds_nothing(cluster):
     assert 'no buffer node named "tape-0"' in get_failure(cluster, "node", "drain", "tape-0")
 
 
+def test_draining_node_that_dies_during_its_restart_is_not_drained(cluster):
+    cluster.run_fta("drive", "down", "--all")
+    cluster.write_file("/file", b"content", endpoint=1)
+    cluster.run_fta("node", "drain", "buffer-1")
+    cluster.kill("buffer-1")
+    with cluster.arm_fault_point("inventory.before_ready", "crash", node_names=["buffer-1"]) as point:
+        cluster.start("buffer-1")
+        point.wait_until_reached()
+        wait_until(lambda: cluster.query_catalog("SELECT NOT is_alive FROM nodes WHERE name = 'buffer-1'")[0][0])
+        assert not cluster.run_fta_json("audit", check=False)["is_complete"]
+        assert {"source": "buffer-1", "message": "the node is down"} in get_status(cluster)["alarms"]
+
+
 def test_storage_class_selects_the_pools(shared_cluster):
     cluster = shared_cluster
     add_tapes = ["tape", "add", "--library=library-0"]

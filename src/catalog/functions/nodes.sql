@@ -106,8 +106,11 @@ BEGIN
   RETURN jsonb_build_object('heartbeat_count', new_count);
 END $$;
 
+-- A report alone does not show that a node is drained: it lags, and is empty until the node has read its inventory.
 CREATE VIEW node_reports AS
-SELECT nodes.*, lease.heartbeat_count, lease.past_counters, lease.report
+SELECT nodes.*, lease.heartbeat_count, lease.past_counters, lease.report,
+       is_draining AND coalesce((report#>'{buffer,used_bytes}')::bigint, 0) = 0
+       AND (SELECT replica_id FROM replicas WHERE node_id = nodes.node_id ORDER BY replica_id LIMIT 1) IS NULL is_drained
 FROM nodes, LATERAL (SELECT * FROM incarnations WHERE incarnation = nodes.incarnation OFFSET 0) lease;
 
 CREATE FUNCTION list_nodes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
