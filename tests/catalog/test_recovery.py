@@ -118,6 +118,14 @@ def test_file_larger_than_the_tape_blocks_no_other(catalog):
     assert ([job["path"] for job in claim["jobs"]], claim["is_tape_full"]) == (["/small"], False)
 
 
+@pytest.mark.parametrize("excess_bytes", [0, 1])
+def test_only_a_file_that_fits_a_blank_tape_closes_a_partly_written_one(catalog, excess_bytes):
+    size = 10**6 - 67 - 2 * len("/large") + excess_bytes  # Less the label, and twice the path.
+    catalog.require("commit_upload", **catalog.begin_upload("/large") | {"size": size})
+    claim = catalog.claim(catalog.mount(1, "write"), tape_free_bytes=1000)
+    assert claim["is_tape_full"] == (excess_bytes == 0)
+
+
 def test_claimed_job_of_a_lost_file_ends_when_its_read_fails(catalog):
     file_id = catalog.put("/f")
     mount = catalog.mount(1, "write")

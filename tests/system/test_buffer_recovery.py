@@ -234,7 +234,8 @@ def test_pin_wins_against_an_eviction_that_has_not_committed(cluster, executor):
 @pytest.mark.settings(upload_commit_timeout_s=0.5)
 def test_commit_fails_after_the_cleanup_of_its_upload(undrained_cluster, executor):
     cluster = undrained_cluster
-    contents = write_files(cluster, "/committed", 1)
+    with cluster.arm_fault_point("write.before_cleanup", "pause", "buffer"):  # This commit may take 0.5 s too.
+        contents = write_files(cluster, "/committed", 1)
     with cluster.arm_fault_point("write.before_commit", "pause", "buffer") as fault_point:
         upload = executor.submit(cluster.put, "/late", os.urandom(FILE_BYTES))
         fault_point.wait_until_reached()

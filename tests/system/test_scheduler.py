@@ -40,6 +40,7 @@ def test_standby_takes_over_and_old_leader_becomes_standby(cluster, stop, restar
 
 
 def test_catalog_failover_expires_no_lease(cluster):
+    cluster.wait_for_leader("scheduler")
     term = get_term(cluster)
     cluster.kill(cluster.wait_for_leader("catalog"))
     check_archiving(cluster, "/file")
