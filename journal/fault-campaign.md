@@ -282,7 +282,7 @@ passed: its tapes are verified every 10 s, and it accepts wrong copies in a dama
 ### A buffer node that stopped responding
 
 In the first run of seed 902, buffer-0 stopped answering 2.6 s into a pause of both standbys, and stayed so for 11 minutes,
-until the cluster was stopped. The checker had not paused it. Its process existed and its port accepted connections, but
+until the cluster was stopped. The history has no pause of it. Its process existed and its port accepted connections, but
 `/metrics`, requests that need only the catalog, the heartbeat and the log all ended together. The node was reported as down,
 the audits were incomplete (`not_repaired`, `replay_failed`), and the final checks after the restart were clean. The process
 was gone before anyone looked at its state, so **the cause is not established**.
@@ -292,8 +292,12 @@ was gone before anyone looked at its state, so **the cause is not established**.
 | `fta cluster pause` in one of the 11 other clusters on the machine sent it SIGSTOP | `strace` shows that the launcher scans all of `/proc` (0.27 s when traced), and only then calls `kill` on the ids. With a `pid_max` of 32,768 they are reused within seconds or tens of seconds, and a signal to a thread's id stops its process | It needs a process to exit, and its id to be reused, within one scan. Not reproduced |
 | A deadlock of the whole process during a catalog stall | The timing | 573 such pauses without the lab's load, and the second run under load, did not repeat it |
 
-By reading, `/metrics` and the heartbeat share only the metrics library's locks and the logger's, so a lock of the
-catalog client or the replica table cannot have stopped both.
+A separate reading of every lock of a buffer node found no cycle. `/metrics` needs only the locks of the server, the
+router, the token cache and the metrics library, and none is held across a catalog call, a wait or I/O, except for one log
+line after a failed thread creation. So a lock of the catalog client or the replica table cannot have stopped it. That
+leaves a stop signal, a stall in the kernel or the allocator, or memory corruption. The signal could also have come from
+this cluster's own two `pause` commands, if they were still scanning after 2.6 s. The checker's pause for a disk snapshot
+is not in the history, but it always ends with a resume, a kill and a start.
 
 3e541cf sends the signals through pidfds, which removes the first possibility. The runs on 728e2d0 had no such node, but
 one case in four runs under load is too rare for that to exclude the second. If it recurs, read the process's state in
