@@ -8,6 +8,9 @@ namespace {
 using catalog::NodeInfo;
 using catalog::SpaceClass;
 
+// Bounds the cost of a refusal in a large cluster that is full.
+constexpr int kMaxExpectedRefusalCount = 8;
+
 int64_t get_available_bytes(const NodeInfo& node, SpaceClass space_class) {
   if (space_class == SpaceClass::ingest) return node.buffer.ingest_available_bytes;
   return space_class == SpaceClass::recall ? node.buffer.recall_available_bytes : node.buffer.repack_available_bytes;

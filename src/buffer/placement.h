@@ -11,9 +11,6 @@
 
 namespace fta::buffer {
 
-// Bounds the cost of a refusal in a large cluster that is full.
-inline constexpr int kMaxExpectedRefusalCount = 8;
-
 struct PlacementRequest {
   catalog::SpaceClass space_class = catalog::SpaceClass::ingest;
   int64_t size = 0;

@@ -16,6 +16,8 @@ using catalog::NodeInfo;
 using catalog::ReplicaLocation;
 
 constexpr int kUploadReplicaCount = 2;
+// In a larger cluster that is full, a list of nodes for each refusal would overload the catalog.
+constexpr size_t kMaxRefreshedNodeCount = 32;
 
 bool is_member(const catalog::Membership& membership, const std::string& url) {
   return std::ranges::any_of(membership.get_nodes()->nodes,
@@ -151,37 +153,40 @@ Result<std::unique_ptr<ReplicaWriter>> ReplicaClient::open_writer(const FileReco
 
 Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t> size) {
   if (size.value_or(1) <= 0) return make_error(ErrorCode::invalid_argument, "size {} is not positive", *size);
-  std::set<NodeId> answered_ids;
-  auto upload = place_upload(size, answered_ids);
+  const auto cached_list = context_.membership.get_nodes();
+  std::set<NodeId> unavailable_ids;
+  auto upload = place_upload(*cached_list, size, unavailable_ids);
   if (upload || upload.error().code == ErrorCode::too_large) return upload;
-  // In a large cluster that is full, a list for each refusal would overload the catalog.
-  if (upload.error().code == ErrorCode::buffer_full && answered_ids.size() >= kMaxExpectedRefusalCount) return upload;
+  if (upload.error().code == ErrorCode::buffer_full && cached_list->nodes.size() > kMaxRefreshedNodeCount)
+    return upload;
 
   // The list of nodes and the probes both lag behind a node's start, so a refusal needs current ones.
   const Settings& settings = context_.config.settings;
   FTA_TRY(context_.membership.refresh_nodes(settings.catalog_wait_s));
-  const auto list = context_.membership.get_nodes();
-  std::vector<std::string> unanswered_urls;
-  for (const NodeInfo& node : list->nodes) {
-    if (accepts_replicas(node) && !answered_ids.contains(node.node_id)) unanswered_urls.push_back(node.url);
+  const auto current_list = context_.membership.get_nodes();
+  std::vector<std::string> candidate_urls;
+  for (const NodeInfo& node : current_list->nodes) {
+    const NodeInfo* cached = find_node(*cached_list, node.node_id);
+    const bool was_usable = cached != nullptr && accepts_replicas(*cached) && !unavailable_ids.contains(node.node_id);
+    if (accepts_replicas(node) && !was_usable) candidate_urls.push_back(node.url);
   }
-  if (unanswered_urls.empty()) return upload;
-  peers_->wait_until_reachable(unanswered_urls, settings.peer_timeout_s);
-  return place_upload(size, answered_ids);
+  if (candidate_urls.empty()) return upload;
+  peers_->wait_until_reachable(candidate_urls, settings.peer_timeout_s);
+  return place_upload(*current_list, size, unavailable_ids);
 }
 
-Result<std::unique_ptr<Upload>> ReplicaClient::place_upload(std::optional<int64_t> size,
-                                                            std::set<NodeId>& answered_ids) {
+Result<std::unique_ptr<Upload>> ReplicaClient::place_upload(const catalog::NodeList& list, std::optional<int64_t> size,
+                                                            std::set<NodeId>& unavailable_ids) {
   catalog::Membership& membership = context_.membership;
   const PlacementRequest placement{.size = size.value_or(1),
                                    .replica_count = kUploadReplicaCount,
                                    .local_node_id = membership.get_node_id(),
                                    .local_available_bytes = local_->table.get_report().ingest_available_bytes};
   auto upload = std::make_unique<ReplicatedUpload>(membership.get_id_generator().generate_id<FileId>(), size);
-  FTA_TRY(place_replicas(membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
+  FTA_TRY(place_replicas(list.nodes, placement, [&](const NodeInfo& node) -> Status {
     const ReplicaKey key{membership.get_id_generator().generate_id<ReplicaId>(), upload->id};
     auto sink = open_sink(node, {.key = key, .size = size});
-    if (sink || sink.error().code == ErrorCode::buffer_full) answered_ids.insert(node.node_id);
+    if (!sink && sink.error().code == ErrorCode::unavailable) unavailable_ids.insert(node.node_id);
     upload->sinks.add_sink(FTA_TRY(std::move(sink)), node.node_id == membership.get_node_id());
     upload->locations.push_back({key.replica_id, node.node_id});
     return {};

@@ -81,8 +81,9 @@ class ReplicaClient {
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
 
  private:
-  // One attempt with the cached list of nodes. Adds those that accept, or refuse for lack of space, to `answered_ids`.
-  Result<std::unique_ptr<Upload>> place_upload(std::optional<int64_t> size, std::set<NodeId>& answered_ids);
+  // One attempt. Adds the nodes that do not answer to `unavailable_ids`.
+  Result<std::unique_ptr<Upload>> place_upload(const catalog::NodeList& list, std::optional<int64_t> size,
+                                               std::set<NodeId>& unavailable_ids);
   Result<std::unique_ptr<ReplicaReader>> open_replica(NodeId node_id, const ReadRequest& request);
   Result<std::unique_ptr<ReplicaSink>> open_sink(const catalog::NodeInfo& node, const SinkRequest& request);
   bool is_reachable(const catalog::NodeInfo& node) const;

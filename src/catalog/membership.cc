@@ -83,7 +83,7 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
                self->get_incarnation());
 
   // Separate threads, so that a slow disk cannot delay the heartbeat. Every node reads the list of all nodes, so the
-  // interval of that grows with the cluster: all together read at most 100 lists and 8,000 rows a second.
+  // interval of that grows with the cluster: these threads read at most 100 lists and 8,000 rows a second.
   const double interval_s = config.settings.heartbeat_interval_s;
   const auto node_count = static_cast<double>(config.nodes.size());
   const double list_interval_s = std::max({interval_s / 2, node_count / 100, node_count * node_count / 8'000});
@@ -144,7 +144,8 @@ Status Membership::refresh_nodes(double timeout_s) {
   if (!refresh_lock) return make_error(ErrorCode::unavailable, "the catalog has not listed the nodes yet");
   if (refresh_started_at_s_ > called_at_s) return {};
   const double started_at_s = get_monotonic_s();
-  auto nodes = std::make_shared<const NodeList>(FTA_TRY(catalog_->call(ListNodes{}, timeout_s)));
+  auto nodes =
+      std::make_shared<const NodeList>(FTA_TRY(catalog_->call(ListNodes{}, called_at_s + timeout_s - started_at_s)));
   refresh_started_at_s_ = started_at_s;
   const std::lock_guard lock(nodes_mutex_);
   nodes_ = std::move(nodes);

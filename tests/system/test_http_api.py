@@ -253,8 +253,9 @@ def test_put_waits_for_the_probe_of_a_restarted_node(cluster):
         with cluster.arm_fault_point("peers.before_probe", "pause", node_names=["buffer-0"]) as point:
             point.wait_until_reached()
             cluster.kill("buffer-1")
-            upload = executor.submit(cluster.write_file, "/second", b"content", endpoint=0)
-            wait_until(lambda: "is unreachable" in cluster.read_log("buffer-0"))
+            with cluster.arm_fault_point("peers.before_wait", "pause", node_names=["buffer-0"]) as wait_point:
+                upload = executor.submit(cluster.write_file, "/second", b"content", endpoint=0)
+                wait_point.wait_until_reached()
             cluster.start("buffer-1")
             cluster.wait_until_healthy("buffer-1")
         upload.result()
