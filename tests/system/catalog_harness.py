@@ -158,13 +158,15 @@ def start_catalog(directory, **settings):
 
 
 def list_pids(cluster, name, title):
-    """Returns the descendants of node `name` whose command line contains `title`."""
+    """Returns the descendants of node `name` whose command line contains `title`, except for the copies that a process
+    has just forked: a new backend has the postmaster's command line until it sets its own."""
     listing = subprocess.check_output(["ps", "-ewwo", "pid,ppid,args"], text=True)
     rows = [line.split(None, 2) for line in listing.splitlines()]
     pids = {str(cluster.get_node(name)["pid"])}
     for _ in range(3):
         pids |= {pid for pid, parent_pid, _ in rows if parent_pid in pids}
-    return [int(pid) for pid, _, command in rows if pid in pids and title in command]
+    parent_pids = {pid: parent_pid for pid, parent_pid, command in rows if pid in pids and title in command}
+    return [int(pid) for pid, parent_pid in parent_pids.items() if parent_pid not in parent_pids]
 
 
 def signal_processes(catalog, names, title, signal_number):

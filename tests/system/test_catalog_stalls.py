@@ -100,7 +100,7 @@ def test_last_primary_leads_again_with_one_member_down_and_one_not_caught_up(cat
     catalog.check_recovery()
 
 
-@pytest.mark.parametrize("title", ["bin/patroni", "startup", "postgres -D"])
+@pytest.mark.parametrize("title", ["bin/patroni", "fta: startup", "postgres -D"])
 def test_failover_completes_although_a_process_of_each_standby_hangs(catalog, title):
     primary, *standbys = catalog.get_roles()
     signal_processes(catalog, standbys, title, signal.SIGSTOP)
@@ -237,7 +237,7 @@ def test_former_primary_waits_for_a_standby_although_its_checkpointer_is_busy(ca
     catalog.check_recovery()
 
     checkpointer_pid, = signal_processes(catalog, [candidate], "checkpointer", signal.SIGSTOP)
-    startup_pid, = signal_processes(catalog, [third], "startup", signal.SIGSTOP)  # It cannot follow the candidate.
+    startup_pid, = signal_processes(catalog, [third], "fta: startup", signal.SIGSTOP)  # It cannot follow the candidate.
     catalog.kill(primary)
     wait_until(lambda: catalog.query_catalog("SELECT NOT pg_is_in_recovery()", name=candidate)[0][0])
     with ThreadPoolExecutor() as executor:
