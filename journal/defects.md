@@ -143,10 +143,11 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | `up --wait` succeeds with a member or backup node down, and the next step of a rolling restart stops commits | It ignored the timeout of the standbys, and never checked the backup nodes | It waits for both, and on a timeout fails without stopping a node | `test_wait_fails_while_a_redundant_node_is_down` |
 | No member starts after `max_worker_processes` is raised and lowered again | Each starts as a standby, and only `max_connections` was raised to the control file's value | All five recorded limits are | `test_catalog_starts_after_its_limits_are_lowered` |
 | A maintenance task that always fails appears only in the leader's log | The error was logged and dropped | An alarm after five failures in a row | `test_maintenance_task_that_keeps_failing_raises_an_alarm` |
-| A PUT gets `buffer-full` although two nodes have space: once in `test_writes_avoid_a_failing_disk`, 160 ms after the third node became ready | The gateway's list of nodes lacked that node, and only `too_few_nodes` refreshed the list | `buffer_full` does too, unless eight nodes have answered: there a list per refusal would exceed the catalog's budget of 100 lists a second (estimated, not measured). The first fix always reserved again, which doubled each refusal and could meet its own first reservation; now only a ready node that has not answered causes that | `test_put_is_accepted_as_soon_as_a_second_node_with_space_is_healthy`, which fails without the fix |
+| A PUT gets `buffer-full` although two nodes have space: once in `test_writes_avoid_a_failing_disk`, 160 ms after the third node became ready | The gateway's list of nodes lacked that node, and only `too_few_nodes` refreshed the list | `buffer_full` does too, up to 32 nodes: beyond that, a list per refusal would exceed the catalog's budget of 100 lists a second (estimated, not measured). The first fix always reserved again, which doubled each refusal and could meet its own first reservation; now only a ready node that is new or did not answer causes that | `test_put_is_accepted_as_soon_as_a_second_node_with_space_is_healthy`, which fails without the fix |
 | A PUT gets `too-few-nodes` for up to 0.2 s after `up` has restarted the second of two nodes (by reading) | The node counted as unreachable until its next probe | The second attempt waits for the probe | `test_put_waits_for_the_probe_of_a_restarted_node` |
 | A large GET is proxied where the API promises 307 | The holder was missing from the gateway's list | A miss refreshes the list, as it did for reads | `test_get_is_redirected_to_a_node_that_has_just_joined` |
 | `node ls` shows `drained` for a node with data, and the audit is complete without that node once it is down | Both trusted the last report, which is empty during a start. A draining node that was down never raised an alarm | A drained node also has no row in `replicas`. Any other node that is down raises the alarm | `test_draining_node_that_dies_during_its_restart_is_not_drained` |
+| A member with a truncated table is promoted, and acknowledged rows are missing | WAL replay restores the length, with zeros | A [manifest of durable lengths](dependency-review.md#truncated-tables) | `test_catalog_table_lengths.py` |
 | A file within 33 bytes of a blank tape's space is deferred, and does not close its tape | The claim took the label for 100 bytes; it has 67 | `get_label_bytes` | `test_only_a_file_that_fits_a_blank_tape_closes_a_partly_written_one` |
 | After a failed thread creation a gateway runs no more cleanups; after `bad_alloc` a catalog batch's other callers wait forever (by reading) | The request handler caught the exception, and the counters stayed raised | The cleanup thread starts with its queue, and the two catalog functions are `noexcept` | None |
 

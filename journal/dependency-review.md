@@ -99,9 +99,27 @@ superuser's password, so the member stalled and was cloned. Freezing the system 
 |---|---|
 | `pg_checksums` | Needs a clean shutdown. It sees no missing file, and `pg_xact` has no checksums |
 | `pg_basebackup --target=blackhole` or `amcheck` after the start | Reads the whole catalog before each election, and the replay has already replaced the file by valid zeros |
-| A recorded list of files and sizes | Would see truncation too. But vacuum and index rebuilds shorten and remove files on all members at once, so a power loss could leave three lists that are wrong |
+| A recorded list of files and sizes | Would see truncation too. But vacuum and index rebuilds shorten and remove files on all members at once, so a power loss could leave three lists that are wrong. Built later, for tables only; see below |
 | Clone after every restart | Halves the redundancy for the length of a clone, and cannot help when all members restart |
 | Check, before the start, what must exist: `pg_xact` up to the checkpoint's next id, and the files of a table that has a visibility map | Chosen. It needs no state and reads no content. A failure takes the existing path of a member that cannot start |
+
+### Truncated tables
+
+That check accepted every truncation. A standby whose table of 1,005 rows was cut to 0 bytes or to two pages was promoted
+with no error, and lacked about 900 or 450 acknowledged rows. The objection to a recorded list disappears for files that
+never shrink, so every table now has `vacuum_truncate = off`, as the twelve queue tables had.
+
+| Option | Verdict |
+|---|---|
+| Compare lengths with the primary's after the replay | Tried on PostgreSQL alone: the replay restores the length, with zeros. A restart of all members has no primary |
+| The visibility map against the table's length | Tried: after a vacuum's truncation and a crash it marked about 440 pages of a table of 5 |
+| List indexes too | Tried: a dropped index went from 466,944 bytes to 0, and to 16,384 in an interrupted replay. A truncated index made statements fail, and gave no wrong answer |
+| The supervisor syncs the files, and then records their lengths | Its `fsync` could consume a write error that the checkpointer must see, and adds I/O beside the WAL |
+| Sample the lengths every 2 s, and record a sample once a checkpoint that started after it is complete | Chosen. It adds no `fsync`, and the start reads no table |
+
+The manifest is written by the server, through the connection that took the samples. If the supervisor wrote it, a pause
+between the sample and the write could record, after a rewind, lengths that the rewind had reduced. `test_catalog_table_lengths.py`
+covers truncation, vacuum, a rewrite and a rewind; its first test fails when the manifest is deleted.
 
 `docs/catalog-cluster.md` lists the damage that remains undetected.
 

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "cluster/table_lengths.h"
+
 namespace fta::cluster {
 namespace {
 
@@ -53,12 +55,24 @@ Status check_table_files(const FileSizes& sizes) {
   return {};
 }
 
+Status check_table_lengths(const FileSizes& sizes, const TableLengths& lengths) {
+  for (const auto& [name, length] : lengths) {
+    const auto size = static_cast<int64_t>(sizes.contains(name) ? sizes.at(name) : 0);
+    if (size < length) {
+      return make_error(ErrorCode::corrupt, "the file {} has {} bytes, but {} records {}", name, size,
+                        kTableLengthsPath, length);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_data_files(const fs::path& data_directory, uint32_t next_transaction_id) {
   const FileSizes sizes = FTA_TRY(list_file_sizes(data_directory));
   FTA_TRY(check_transaction_status_files(sizes, next_transaction_id - 1));
-  return check_table_files(sizes);
+  FTA_TRY(check_table_files(sizes));
+  return check_table_lengths(sizes, read_table_lengths(data_directory));
 }
 
 }  // namespace fta::cluster

@@ -54,13 +54,16 @@ std::string format_parameter_line(std::string_view name, const std::string& valu
 
 }  // namespace
 
+std::map<std::string, std::string> make_superuser_parameters(const Members& members, const NodeConfig& node) {
+  auto parameters = catalog::make_connection_parameters(members.get_settings(), node);
+  parameters.insert({{"user", "postgres"}, {"password", members.get_secrets().superuser_password}});
+  return parameters;
+}
+
 Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node,
                                                                   double timeout_s) {
-  auto parameters = catalog::make_connection_parameters(members.get_settings(), node);
-  parameters.insert({{"user", "postgres"},
-                     {"dbname", "postgres"},
-                     {"password", members.get_secrets().superuser_password},
-                     {"replication", "database"}});
+  auto parameters = make_superuser_parameters(members, node);
+  parameters.insert({{"dbname", "postgres"}, {"replication", "database"}});
   return catalog::Connection::open(parameters, catalog::make_deadline_check(timeout_s));
 }
 

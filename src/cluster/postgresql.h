@@ -10,6 +10,9 @@ namespace fta::cluster {
 
 constexpr double kQueryTimeoutS = 2;
 
+// Returns libpq's keywords for the superuser on `node`, without a database.
+std::map<std::string, std::string> make_superuser_parameters(const Members& members, const NodeConfig& node);
+
 // The connection accepts both SQL and replication commands.
 Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node,
                                                                   double timeout_s = kQueryTimeoutS);

@@ -13,6 +13,7 @@
 #include "cluster/ports.h"
 #include "cluster/process.h"
 #include "cluster/stall_detector.h"
+#include "cluster/table_lengths.h"
 #include "common/clock.h"
 #include "http/server.h"
 
@@ -323,6 +324,7 @@ Status run_catalog_member(const std::filesystem::path& config_path, const std::s
 
   const Members members(config, std::move(secrets));
   Supervisor supervisor(members, *node, directory);
+  const std::jthread length_recorder = start_table_length_recorder(members, *node, directory);
   const auto server =
       FTA_TRY(http::Server::start({.listen_address = node->listen_address,
                                    .port = node->port + kSupervisorPort,

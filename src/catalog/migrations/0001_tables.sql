@@ -345,14 +345,18 @@ CREATE TABLE traffic_samples (
   drained_bytes bigint NOT NULL
 ) WITH (fillfactor = 50);
 
--- The rows of these tables are short-lived. Vacuum them by dead row count, not by fraction, and never truncate them,
--- which takes an exclusive lock. With its own cost limit, a table does not share that of the large tables' vacuums.
 DO $$
 DECLARE table_name text;
 BEGIN
+  -- Truncation takes an exclusive lock, and would look like damage; see cluster/table_lengths.h.
+  FOR table_name IN SELECT tablename FROM pg_tables WHERE schemaname = current_schema LOOP
+    EXECUTE format('ALTER TABLE %I SET (vacuum_truncate = off, toast.vacuum_truncate = off)', table_name);
+  END LOOP;
+  -- The rows of these tables are short-lived. Vacuum them by dead row count, not by fraction. With its own cost limit, a
+  -- table does not share that of the large tables' vacuums.
   FOREACH table_name IN ARRAY '{scheduler_state, purge_queue, uploads, replica_notices, tapes, drives, mounts,
                                 archive_jobs, recall_jobs, queue_summaries, queue_deltas, changed_tapes}'::text[] LOOP
     EXECUTE format('ALTER TABLE %I SET (autovacuum_vacuum_threshold = 2000, autovacuum_vacuum_scale_factor = 0.05,
-                    autovacuum_vacuum_cost_limit = 400, vacuum_truncate = off, vacuum_index_cleanup = on)', table_name);
+                    autovacuum_vacuum_cost_limit = 400, vacuum_index_cleanup = on)', table_name);
   END LOOP;
 END $$;
