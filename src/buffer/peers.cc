@@ -172,7 +172,6 @@ bool Peers::is_reachable(const std::string& url) const {
 }
 
 void Peers::wait_until_reachable(const std::vector<std::string>& urls, double timeout_s) const {
-  FTA_FAULT_POINT("peers.before_wait");
   std::unique_lock lock(mutex_);
   probed_.wait_for(lock, Seconds(timeout_s), [&] {
     return std::ranges::none_of(urls, [&](const std::string& url) { return unreachable_urls_.contains(url); });

@@ -1,5 +1,7 @@
 #include "buffer/replica_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "buffer/failover_reader.h"
@@ -171,6 +173,7 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
     if (accepts_replicas(node) && !was_usable) candidate_urls.push_back(node.url);
   }
   if (candidate_urls.empty()) return upload;
+  spdlog::debug("placing an upload again, for {} more nodes: {}", candidate_urls.size(), upload.error().message);
   peers_->wait_until_reachable(candidate_urls, settings.peer_timeout_s);
   return place_upload(*current_list, size, unavailable_ids);
 }

@@ -246,16 +246,15 @@ def test_put_is_accepted_as_soon_as_a_second_node_with_space_is_healthy(cluster)
         cluster.write_file("/file", b"content", endpoint=0)
 
 
-@pytest.mark.settings(buffer_nodes=2, peer_timeout_s=30, lease_timeout_s=60)
+@pytest.mark.settings(buffer_nodes=2, peer_timeout_s=30, lease_timeout_s=60, log_level="debug")
 def test_put_waits_for_the_probe_of_a_restarted_node(cluster):
     cluster.write_file("/first", b"content", endpoint=0)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         with cluster.arm_fault_point("peers.before_probe", "pause", node_names=["buffer-0"]) as point:
             point.wait_until_reached()
             cluster.kill("buffer-1")
-            with cluster.arm_fault_point("peers.before_wait", "pause", node_names=["buffer-0"]) as wait_point:
-                upload = executor.submit(cluster.write_file, "/second", b"content", endpoint=0)
-                wait_point.wait_until_reached()
+            upload = executor.submit(cluster.write_file, "/second", b"content", endpoint=0)
+            wait_until(lambda: "placing an upload again" in cluster.read_log("buffer-0"))
             cluster.start("buffer-1")
             cluster.wait_until_healthy("buffer-1")
         upload.result()
