@@ -121,6 +121,11 @@ The manifest is written by the server, through the connection that took the samp
 between the sample and the write could record, after a rewind, lengths that the rewind had reduced. `test_catalog_table_lengths.py`
 covers truncation, vacuum, a rewrite and a rewind; its first test fails when the manifest is deleted.
 
+An independent review found one false positive. On PostgreSQL 15.13 a database-wide `VACUUM` applies the first table's
+`vacuum_truncate` to all the others, and all three members then refused to start; 15.14 and 15.20 do not. A member now refuses
+the older versions. The review's stress test on 15.20 had 73 starts, 71 of them with a manifest, after kills of one or all
+members, rewinds and a clone, and no false positive.
+
 `docs/catalog-cluster.md` lists the damage that remains undetected.
 
 ## Waiting for all three

@@ -19,6 +19,8 @@ namespace {
 constexpr double kOpenTimeoutS = 5;
 constexpr double kShutdownTimeoutS = 5;
 constexpr int kToolConnectionCount = 64;
+// Before it, a VACUUM of several tables ignores vacuum_truncate after the first, which would break table_lengths.h.
+constexpr int kMinMinorVersion = 14;
 
 // A standby refuses a lower limit than the one under which its WAL was written. The labels are pg_controldata's.
 constexpr std::pair<const char*, const char*> kRecordedLimitLabels[] = {
@@ -135,6 +137,14 @@ std::string Postgresql::get_program(std::string_view name) const {
 bool Postgresql::is_empty() const {
   return !directory_.contains(make_data_path("global/pg_control")) &&
          (directory_.contains(kChangeMarker) || !directory_.contains(make_data_path("base")));
+}
+
+Status Postgresql::check_version() const {
+  const std::string output = FTA_TRY(run_child({get_program("postgres"), "--version"}));
+  constexpr std::string_view kPrefix = "postgres (PostgreSQL) 15.";
+  if (output.starts_with(kPrefix) && std::atoi(&output[kPrefix.size()]) >= kMinMinorVersion) return {};
+  return make_error(ErrorCode::invalid_argument, "the catalog needs PostgreSQL 15.{} or a later 15.x, but {} is \"{}\"",
+                    kMinMinorVersion, get_program("postgres"), boost::trim_copy(output));
 }
 
 Status Postgresql::initialize_data_directory() const {

@@ -41,6 +41,8 @@ class Postgresql {
   // Thread-safe. Streams from another standby on the same timeline, until `target_lsn` has arrived.
   Status receive_wal(const NodeConfig& peer, int64_t target_lsn) const;
 
+  Status check_version() const;
+
   // Creates the database. The data directory appears atomically.
   Status initialize_data_directory() const;
   Status discard_data() const;

@@ -113,6 +113,7 @@ void Supervisor::set_message(const std::string& message) {
 }
 
 Status Supervisor::supervise_member(const std::stop_token& stop) {
+  FTA_TRY(postgresql_.check_version());
   const ProcessTag tag = get_own_tag();
   do {
     const Error error = run_programs(stop).error();

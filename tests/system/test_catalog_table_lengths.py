@@ -82,7 +82,7 @@ def test_vacuum_does_not_look_like_damage(catalog, is_rewritten):
         wait_for_manifest(catalog, name, {table_path: length})
     catalog.query_catalog("DELETE FROM public.probe WHERE id < 0")
     catalog.acknowledged_ids.difference_update(range(-ROW_COUNT, 0))
-    catalog.query_catalog(f"VACUUM (FULL {is_rewritten}) public.probe")
+    catalog.query_catalog("VACUUM FULL public.probe" if is_rewritten else "VACUUM")
     if is_rewritten:
         wait_until(lambda: not any(table_path in read_manifest(catalog, name) for name in MEMBERS))
     restart_and_check_no_damage(catalog)
@@ -109,6 +109,16 @@ def test_rewind_does_not_look_like_damage(make_cluster):
     catalog.check_recovery()
     assert (catalog.get_data_directory(primary) / "postgresql" / table_path).stat().st_size < length
     restart_and_check_no_damage(catalog)
+
+
+def test_postgresql_that_can_ignore_vacuum_truncate_is_refused(make_cluster):
+    cluster, program_directory = make_cluster(), make_cluster().directory
+    program_directory.chmod(0o755)
+    (program_directory / "postgres").write_text("#!/bin/sh\necho 'postgres (PostgreSQL) 15.13'\n")
+    (program_directory / "postgres").chmod(0o755)
+    result = cluster.run_fta("cluster", "up", "--catalog-only", f"--set=postgresql_bin_directory={program_directory}",
+                             check=False)
+    assert result.returncode != 0 and "needs PostgreSQL 15.14" in result.stderr
 
 
 def test_manifest_lists_every_table_of_the_catalog(cluster):
