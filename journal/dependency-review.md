@@ -115,7 +115,7 @@ never shrink, so every table now has `vacuum_truncate = off`, as the twelve queu
 | The visibility map against the table's length | Tried: after a vacuum's truncation and a crash it marked about 440 pages of a table of 5 |
 | List indexes too | Tried: a dropped index went from 466,944 bytes to 0, and to 16,384 in an interrupted replay. A truncated index made statements fail, and gave no wrong answer |
 | The supervisor syncs the files, and then records their lengths | Its `fsync` could consume a write error that the checkpointer must see, and adds I/O beside the WAL |
-| Sample the lengths every 2 s, and record a sample once a checkpoint that started after it is complete | Chosen. It adds no `fsync`, and the start reads no table |
+| Sample the lengths every 2 s, and record a sample once a checkpoint that started after it is complete | Chosen. It syncs no table, and the start reads no table |
 
 The manifest is written by the server, through the connection that took the samples. If the supervisor wrote it, a pause
 between the sample and the write could record, after a rewind, lengths that the rewind had reduced. `test_catalog_table_lengths.py`
@@ -125,6 +125,9 @@ An independent review found one false positive. On PostgreSQL 15.13 a database-w
 `vacuum_truncate` to all the others, and all three members then refused to start; 15.14 and 15.20 do not. A member now refuses
 the older versions. The review's stress test on 15.20 had 73 starts, 71 of them with a manifest, after kills of one or all
 members, rewinds and a clone, and no false positive.
+
+The first version did not sync the manifest, on the guess that the window was a small part of a checkpoint interval. On nine
+machines with a checkpoint every 30 s, it was empty at 17 of 26 starts after a power loss. The supervisor now syncs it.
 
 `docs/catalog-cluster.md` lists the damage that remains undetected.
 

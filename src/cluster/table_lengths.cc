@@ -1,5 +1,6 @@
 #include "cluster/table_lengths.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
@@ -69,6 +70,10 @@ Status record_table_lengths(const Members& members, const NodeConfig& node, cons
     // COPY needs an absolute path. A backend runs in the data directory.
     FTA_TRY(execute_sql(
         fmt::format("COPY (SELECT current_setting('fta.table_lengths')) TO '/proc/self/cwd/{}'", kTableLengthsPath)));
+    // COPY does not sync, and a power loss would empty the manifest just when it is needed.
+    const std::filesystem::path path = data_directory / kTableLengthsPath;
+    FTA_TRY(FTA_TRY(File::open(path, O_RDONLY)).sync());
+    FTA_TRY(sync_directory(path.parent_path()));
   } while (sleep_for(kSampleIntervalS, stop));
   return {};
 }
