@@ -89,11 +89,14 @@ class Injector:
 
     @contextlib.contextmanager
     def pause_nodes(self, nodes: list[str]) -> Iterator[None]:
-        self.cluster.change_nodes("pause", nodes)
+        """Records every pause, also one for a disk snapshot. These events are not faults, so they excuse nothing."""
+        self.client.recorder.append("pause", targets=nodes)
         try:
+            self.cluster.change_nodes("pause", nodes)  # A failure can leave some of `nodes` paused.
             yield
         finally:
             self.cluster.change_nodes("resume", nodes)
+            self.client.recorder.append("resume", targets=nodes)
 
     @contextlib.contextmanager
     def arm_fault_point(self, node: str, name: str, action: str) -> Iterator[pathlib.Path]:
