@@ -122,3 +122,28 @@ its status samples had the alarm for a pool without a scratch tape. Each round r
 A rehearsal of the scripts on one machine (7da40aa, seeds 440-442, 45 s, 2 faults, 18,983 operations) **stalled** in the
 cluster with full pools. Its status resembled that of [seed 416](fault-campaign.md#full-pools), and it was not examined
 further. A later one (2648624, the same seeds, 2 faults, 32,344 operations) had no violation. These rounds damage no tape, which all other stalls needed.
+
+## With manifests of table lengths
+
+Commit c3d87c5 and PostgreSQL 15.18, with the same layout and schedules, and `catalog_parameters = ["checkpoint_timeout=30s"]`.
+The clients started about 70 s after the clusters, because a standby writes its first manifest later than the primary. The
+round ran once, and every step of its outside schedule succeeded.
+
+| Seeds | Faults | Of these: power losses, partitions, full disks | Operations | Result |
+|---|---|---|---|---|
+| 1701-1703 | 92 | 6, 4, 10 | 39,882 | No violation |
+
+No member's log contains `pgsql_tmp_table_lengths` or `cannot record the lengths`. Each machine recorded the size of its
+member's manifest before every start after a power loss, and at the end:
+
+| Manifest | After a power loss | At the end |
+|---|---|---|
+| With content | 4 | 8 |
+| **Empty** | **17** | 0 |
+| Absent | 5 | 1 |
+
+So the manifest usually did not survive a power loss, the fault after which a truncated file is most likely, and only four
+such starts could have given a false positive. The documentation allows an empty manifest after a crash just after a
+checkpoint. These machines drop about a minute of unsynced writes, which is longer than this checkpoint interval.
+
+A rehearsal on one machine (seeds 440-442, 45 s, 2 faults, 13,445 operations) had no violation.

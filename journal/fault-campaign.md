@@ -313,3 +313,32 @@ The replayer found no violation in any of the four runs under load. With the che
 | 903 | 58 | 83 | 295 | 7 | 70 |
 
 Each refusal met an injected full file system or, in the failed run, too few nodes with space.
+
+## With manifests of table lengths
+
+Commit c3d87c5, test build, clusters on tmpfs, at most 10 at a time. Each seed ran once. The checker now records every
+pause and resume, also those for a disk snapshot, and resumes the nodes if a pause fails for some of them. These events are
+not faults, so they relax no check and do not count below.
+
+| Seeds | Run | Faults | Operations | Truncations, repeated, old | Restarts with a manifest | Result |
+|---|---|---|---|---|---|---|
+| 1601-1621 | Default | 1,209 | 219,068 | 47, 15, 10 | 162 | No violation |
+| 1622-1627 | `--faults 'catalog\|cluster\|machine'`, with `catalog_parameters = ["checkpoint_timeout=30s"]` in `settings.toml` | 230 | 27,259 | 0 | 77 | No violation |
+| 904 | Under load 5.25 with `--faults` | 59 | 40,925 | Not counted | 5 | No violation |
+| 452 | `--faults 'library\|tape'` | 50 | 28,201 | 7, 4, 2 | 100 in this and the next three rows | No violation |
+| 1024 | `--duration-s 200 --faults 'empty_disk_library\|missing_tape\|corrupt_write\|kill'` | 93 | 12,039 | 0 | | No violation |
+| 1028, 1032 | `--duration-s 90 --faults 'flipped_bits_tape_labels\|kill'` | 82 | 15,147 | 0 | | No violation |
+| 1104 | `--faults '^(?!flipped_bits_tape_labels)'` | 63 | 14,172 | 1, 0, 0 | | No violation |
+
+The last four rows repeat the seeds that stalled. Their patterns are reconstructed from the descriptions
+[above](#without-an-operator), so their sequences of faults may differ from those of the failed runs.
+
+No fault truncates a table, so a refusal would be a false positive, and cloning would hide it from the checks. None of the
+99 member logs contains `pgsql_tmp_table_lengths` or `cannot record the lengths`. A restart was counted when, between two
+samples about 0.3 s apart, the id in `postmaster.pid` changed and a non-empty manifest did not; the counts are approximate.
+In seeds 1622 to 1627, 17 of the 18 members had a manifest at some time. [Power loss](fault-campaign-machines.md#with-manifests-of-table-lengths)
+usually emptied it.
+
+In seed 904 no node was silent for 25 s, and the replayer found no violation and no unfinished work. With the checker's faults
+added it missed four gates: 109 refused puts, and p99 waits of 72 s for archiving, 84 s for interactive recalls and 311 s for
+campaigns. Every `buffer-full` answer met an injected full file system.
