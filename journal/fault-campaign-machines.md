@@ -147,3 +147,54 @@ such starts could have given a false positive. The documentation allows an empty
 checkpoint. These machines drop about a minute of unsynced writes, which is longer than this checkpoint interval.
 
 A rehearsal on one machine (seeds 440-442, 45 s, 2 faults, 13,445 operations) had no violation.
+
+## One cluster on machines of one core
+
+Commit bbe69d4, which syncs the manifest, with `checkpoint_timeout=30s`. The setup is scaled down: the nine machines and the
+client have 1 core instead of 2, and run one cluster instead of three, without full pools. Three machines have one catalog
+member each and nothing else. The schedules are unchanged, and the clients started 56 s after the cluster. The round ran once, and
+every step of its outside schedule succeeded.
+
+| Seed | Faults | Of these: power losses, partitions, full disks | Operations | Result |
+|---|---|---|---|---|
+| 1826 | 94 | 6, 4, 13 | 1,482 | **Failed**: 2 `unavailable`, 12 `unresolved_operation`, 1 `member_not_recovered` |
+
+No answer was wrong, but the clients stopped at the first violation, so there was no final read-back and no deep audit.
+
+| Seconds after the clients' start | Event |
+|---|---|
+| 49 | The last status. Then all nine machines lose power |
+| 49 to 169 | No primary. The members get 9 kills, a pause, 3 full disks, 3 clock jumps, 2 more power losses and 2 partitions |
+| 169 | `unavailable` |
+| 198 | A member is promoted |
+| 205 | All nine machines lose power |
+| 223 | The last fault ends |
+| 233 | The member with the most WAL nominates itself |
+| 248, 263 | Its supervisor restarts it: `Patroni does not take the leader key` |
+| 293 | It is promoted. Its third Patroni needed 26 s from its start to its first action; another member's needed 4 s |
+| 331 | The member that needs a rewind stops PostgreSQL. It and the primary have been summarized as `catching up` |
+
+**The 120 s without a primary** passed under faults. Removing two clusters was wrongly expected only to lower the load. It
+also sent every kill and pause on those three machines to one catalog: 14, against 3 to 8 per catalog in seeds 1701 to 1703,
+whose longest gaps between two statuses were 25 to 46 s. After a power loss of all members, all three must answer, and the
+faults kept interrupting that. Unlike `campaign.py`, these schedules do not stop after 30 s without a status.
+
+**The 70 s after the last fault** are not explained by faults, and their cause is not established. The likeliest one is that
+reconnecting nodes starved Patroni of the one core, so that the stall timeout ended it before it could act:
+
+- Without a primary, the machine used about 60 process ids a second, and PostgreSQL refused up to 37 connections a second while it started.
+- After the promotion it had 10 runnable processes, Patroni kept logging `Loop time exceeded`, and another member's connection to it timed out.
+- Against it: another member's machine used as many process ids, and its Patroni was not delayed. The machines' speeds were not measured.
+
+No member's log contains `pgsql_tmp_table_lengths` or `cannot record the lengths`.
+
+| Manifest | After a power loss | At the end |
+|---|---|---|
+| With content | 5 | 2 |
+| Empty | 0 | 0 |
+| Absent | 3 | 1 |
+
+All the absent ones are of one standby. Sizes were not sampled before a power loss, so the run does not show whether it
+never wrote a manifest or lost its first one.
+
+A rehearsal on one machine (seed 440, 45 s, 2 faults, 6,559 operations) had no violation.

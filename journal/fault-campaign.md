@@ -342,3 +342,20 @@ usually emptied it.
 In seed 904 no node was silent for 25 s, and the replayer found no violation and no unfinished work. With the checker's faults
 added it missed four gates: 109 refused puts, and p99 waits of 72 s for archiving, 84 s for interactive recalls and 311 s for
 campaigns. Every `buffer-full` answer met an injected full file system.
+
+## With a synced manifest
+
+Commit bbe69d4, test build, clusters on tmpfs, about 10 at a time, beside two soaks. Each seed ran once. Restarts are counted as above.
+
+| Seeds | Run | Faults | Operations | Truncations, repeated, old | Restarts with a manifest | Result |
+|---|---|---|---|---|---|---|
+| 1801-1821 | Default | 1,276 | 247,584 | 54, 19, 8 | 148 | No violation |
+| 1822-1825 | `--faults 'catalog\|cluster\|machine'`, with `checkpoint_timeout=30s` | 137 | 18,404 | 0 | 53 | No violation |
+| 905 | Under load 5.25 with `--faults` | 58 | 48,366 | Not counted | 5 | No violation |
+
+None of the 78 member logs contains `pgsql_tmp_table_lengths` or `cannot record the lengths`. In seeds 1822 to 1825, all 12
+members had a manifest at some time. The round on [nine machines](fault-campaign-machines.md#one-cluster-on-machines-of-one-core) **failed**.
+
+In seed 905 no node was silent for 25 s, and the replayer found no violation and no unfinished work. With the checker's faults
+added it missed four gates: 43 refused puts, and p99 waits of 61 s for archiving, 79 s for interactive recalls and 308 s for
+campaigns. Every `buffer-full` answer met an injected full file system.
