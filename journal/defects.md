@@ -148,6 +148,7 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | A large GET is proxied where the API promises 307 | The holder was missing from the gateway's list | A miss refreshes the list, as it did for reads | `test_get_is_redirected_to_a_node_that_has_just_joined` |
 | `node ls` shows `drained` for a node with data, and the audit is complete without that node once it is down | Both trusted the last report, which is empty during a start. A draining node that was down never raised an alarm | A drained node also has no row in `replicas`. Any other node that is down raises the alarm | `test_draining_node_that_dies_during_its_restart_is_not_drained` |
 | A member with a truncated table is promoted, and acknowledged rows are missing | WAL replay restores the length, with zeros | A [manifest of durable lengths](dependency-review.md#truncated-tables) | `test_catalog_table_lengths.py` |
+| On machines of one core, a promotion takes 70 s (seed 1826) | Nine processes searched for the primary ten times a second each, and starved Patroni | [The interval grows with the outage](scale-out.md#nine-processes-and-slow-members) | `BacksOffWithTheOutageAndStartsAgainAfterASuccess` |
 | A file within 33 bytes of a blank tape's space is deferred, and does not close its tape | The claim took the label for 100 bytes; it has 67 | `get_label_bytes` | `test_only_a_file_that_fits_a_blank_tape_closes_a_partly_written_one` |
 | After a failed thread creation a gateway runs no more cleanups; after `bad_alloc` a catalog batch's other callers wait forever (by reading) | The request handler caught the exception, and the counters stayed raised | The cleanup thread starts with its queue, and the two catalog functions are `noexcept` | None |
 

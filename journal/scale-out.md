@@ -64,6 +64,24 @@ with 451 idle processes on 35 machines:
 | Without the limit | 66 s | No answer in 30 s |
 | With it | 6 s | 201 after 8.6 s; all 451 nodes alive afterwards |
 
+### Nine processes and slow members
+
+That limit leaves a small cluster at ten searches a second for each process. On
+[machines of one core](fault-campaign-machines.md#one-cluster-on-machines-of-one-core) the searches left Patroni too little CPU
+time to promote before the stall timeout restarted it. To reproduce this, all three members of a default cluster were killed,
+and started again under `taskset` on one core of a 32-core machine. Times are seconds until the promotion is approved.
+
+| Variant | Runs |
+|---|---|
+| No `ftad` running | 4.5 |
+| Constant interval | 22.8, 29.3, 35.7, over 45 |
+| The interval is a tenth of the outage so far | 10.4, 11.0, 12.7; later 6.5, 6.6, 7.2, 8.1, 8.5, 9.2 |
+| The same, and the supervisors poll every 0.4 s instead of 0.1 s | 5.7, 5.8, 6.3, 6.3, 6.3, 9.2 |
+| **The interval is a quarter of the outage so far** | 4.9, 5.8, 6.1, 6.2, 6.2, 6.9 |
+
+The quarter is chosen: slower polling would delay every step of an election. The interval still ends at a third of the lease,
+so a process finds the new primary at most 1 s late by default.
+
 ## Failover under load: every backend plans everything again
 
 Eight machines stood in for 216: each ran 27 buffer nodes and 27 tape servers, with files of 3 MB and drives of 4.5 MB/s.
