@@ -103,7 +103,7 @@ unfinished operation, and left 1.3 to 1.5 GB of dead bytes.
 
 The lower interactive p99 of 0719083 did not recur. Only the interactive p50 is consistently lower.
 
-## 728e2d0, the final code
+## 728e2d0
 
 The same method. Every run met the gates with no violation, refused put or unfinished operation, and left 1.2 to 1.4 GB of
 dead bytes. The host withheld 342 and 56 CPU-seconds in the first two runs.
@@ -119,3 +119,22 @@ dead bytes. The host withheld 342 and 56 CPU-seconds in the first two runs.
 
 There is no overall gain. The interactive p99 is 0.8 to 1.9 s lower and the campaign p99 1.9 to 7.7 s higher, as in most of
 the six pairs before.
+
+## bbe69d4, the final code
+
+The same method. Every run met the gates with no violation, refused put or unfinished operation, and left 1.2 to 1.3 GB of
+dead bytes. In the order run, the host withheld 2, 1, 14, 1,795, 156 and 28 CPU-seconds.
+
+| Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Mounts | Makespan | CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| 106 | baseline | 22.8 | 39.8 | 100.1 | 23.6 | 0.05 | 1,403 | 234.1 | 1,300 |
+| 106 | bbe69d4 | 22.0 | 38.1 | 105.3 | 24.6 | 0.02 | 1,429 | 239.1 | 1,268 |
+| 107 | baseline | 22.9 | 37.6 | 85.6 | 21.9 | 0.02 | 1,321 | 240.5 | 1,243 |
+| 107 | bbe69d4 | 21.6 | 37.5 | 93.2 | 22.7 | 0.44 | 1,358 | 237.7 | 1,422 |
+| 108 | baseline | 23.0 | 36.9 | 91.2 | 22.6 | 0.04 | 1,409 | 235.7 | 1,373 |
+| 108 | bbe69d4 | 21.5 | 36.2 | 93.9 | 23.0 | 0.03 | 1,436 | 238.1 | 1,292 |
+
+There is no overall gain. In all three pairs the interactive p50 is lower, by 0.8 to 1.6 s, while the campaign p99 is 2.7 to
+7.6 s higher and the archive p99 0.4 to 1.1 s higher, with 26 to 37 more mounts. The interactive p99 is 0.1 to 1.7 s lower,
+but its median (37.5 s against 37.6 s) is inside the baseline's range, like those of the makespan and the CPU time. The
+fourth run has the highest put p99 and CPU time. Host contention is the likely cause, but the run was not repeated.
