@@ -198,3 +198,40 @@ All the absent ones are of one standby. Sizes were not sampled before a power lo
 never wrote a manifest or lost its first one.
 
 A rehearsal on one machine (seed 440, 45 s, 2 faults, 6,559 operations) had no violation.
+
+## The same round with fewer searches for the primary
+
+Commit 1a0cd4f, which [fixes](scale-out.md#nine-processes-and-slow-members) the starvation of Patroni. The seed, the scripts, the
+outside schedule and the size of the machines are those of the failed round, and each machine logged the same faults. The clients
+started 48 s after the cluster. The round ran once, and every step of its outside schedule succeeded.
+
+| Seed | Faults | Of these: power losses, partitions, full disks | Operations | Result |
+|---|---|---|---|---|
+| 1826 | 94 | 6, 4, 13 | 1,875 | No violation, with the final read-back and a complete deep audit |
+
+| | bbe69d4 | 1a0cd4f |
+|---|---|---|
+| Longest gap between two statuses (limit 120 s) | Over 120 s | **111 s**; the next are 47 and 39 s |
+| From the end of the last fault to the promotion | 70 s | 27 s |
+| Restarts for `Patroni does not take the leader key` | 2 after the last fault | 0 |
+| From the nomination to the promotion | 60 s | 1 s |
+
+**The margin is 9 s**, and a seed does not fix the interleaving, so another round could exceed the limit. The catalog gave no
+status for about 200 of the 245 s, which is why there are so few operations.
+
+The remaining delay has another cause, which is [documented](../docs/catalog-cluster.md#stalls). One member lost power just after
+a rewind, and its PostgreSQL did not reach consistency for the next 205 s. Such a member reports its position only after the
+stall timeout, and until then the others logged `waiting for all 3 members`. Three of the five promotions under faults came within
+2 s of its `the member has stalled: its WAL position is not final`. Of the last 27 s, the members spent about 8 s in forming etcd
+again, and 18 s waiting for that report. The member caught up 11 s after the promotion.
+
+No member's log contains `pgsql_tmp_table_lengths` or `cannot record the lengths`.
+
+| Manifest | After a power loss | At the end |
+|---|---|---|
+| With content | 2 | 1 |
+| Empty | 0 | 0 |
+| Absent | 6 | 2 |
+
+The absent ones are of the rewound member, and of a standby whose redo always started at its first checkpoint. The documentation
+gives neither a manifest until its next checkpoint. So only two starts after a power loss could have given a false positive.

@@ -359,3 +359,27 @@ members had a manifest at some time. The round on [nine machines](fault-campaign
 In seed 905 no node was silent for 25 s, and the replayer found no violation and no unfinished work. With the checker's faults
 added it missed four gates: 43 refused puts, and p99 waits of 61 s for archiving, 79 s for interactive recalls and 308 s for
 campaigns. Every `buffer-full` answer met an injected full file system.
+
+## With fewer searches for the primary
+
+Commit 1a0cd4f, test build, clusters on tmpfs, about 10 at a time, beside soaks and a test suite (load average up to about 190).
+Each seed ran once. Restarts are counted as above.
+
+| Seeds | Run | Faults | Operations | Truncations, repeated, old | Restarts with a manifest | Result |
+|---|---|---|---|---|---|---|
+| 1901-1921 | Default | 1,233 | 197,302 | 56, 12, 10 | 155 | No violation |
+| 1922-1925 | `--faults 'catalog\|cluster\|machine'`, with `checkpoint_timeout=30s` | 141 | 16,063 | 0 | 58 | No violation |
+| 906 | Under load 5.25 with `--faults` | 49 | 33,876 | Not counted | 6 | No violation |
+
+None of the 78 member logs contains `pgsql_tmp_table_lengths` or `cannot record the lengths`. In seeds 1922 to 1925, 10 of the 12
+members had a manifest at some time. The round on [nine machines](fault-campaign-machines.md#the-same-round-with-fewer-searches-for-the-primary)
+passed, 9 s within its limit.
+
+In seed 906 no node was silent for 25 s, and the replayer found no violation and no unfinished work. With the checker's faults
+added it missed five gates: 780 refused puts, and p99 waits of 39 s for puts, 119 s for archiving, 159 s for interactive recalls
+and 362 s for campaigns.
+
+That many refusals resembled the failed run of seed 902, but the cause differs. Kills of the three members in turn, followed by a
+kill of the whole cluster, left no status for 43 s. The backlog then took all four buffer nodes from 110 to 147 MB available to
+none within about 10 s. They kept answering, refused uploads for 30 s (7,586 of the 7,814 `buffer-full` answers, retries
+included), and drained by themselves. The other answers met an injected full file system.
