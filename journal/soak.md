@@ -127,7 +127,8 @@ accepts connections. The first replacement subtracted new backends from each rea
 also hid larger and more frequent ones, and its run (seed 14) was stopped after two minutes. The review's own rule is in: the
 mean of PostgreSQL's five highest readings may also reach the third quarter's median plus 4.5 MB. Seed 12's samples pass it.
 
-Seed 13 (518ebe9) passed even without that rule, and seed 15 (728e2d0) passed with it. Both ran beside the fault campaign.
+Seed 13 (518ebe9) passed even without that rule, and seed 15 (728e2d0) passed with it. Both ran beside the fault campaign. So did
+seeds 16 (c3d87c5), 17 (bbe69d4) and 18 (1a0cd4f), in which vacuum truncates no table; all three passed.
 
 etcd does level off in the longer run: the three members' peaks in the last two quarters were 42.5 and 42.9, 38.2 and 38.1,
 and 39.4 and 39.4 MB.
