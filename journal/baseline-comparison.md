@@ -120,7 +120,7 @@ dead bytes. The host withheld 342 and 56 CPU-seconds in the first two runs.
 There is no overall gain. The interactive p99 is 0.8 to 1.9 s lower and the campaign p99 1.9 to 7.7 s higher, as in most of
 the six pairs before.
 
-## bbe69d4, the final code
+## bbe69d4
 
 The same method. Every run met the gates with no violation, refused put or unfinished operation, and left 1.2 to 1.3 GB of
 dead bytes. In the order run, the host withheld 2, 1, 14, 1,795, 156 and 28 CPU-seconds.
@@ -138,3 +138,26 @@ There is no overall gain. In all three pairs the interactive p50 is lower, by 0.
 7.6 s higher and the archive p99 0.4 to 1.1 s higher, with 26 to 37 more mounts. The interactive p99 is 0.1 to 1.7 s lower,
 but its median (37.5 s against 37.6 s) is inside the baseline's range, like those of the makespan and the CPU time. The
 fourth run has the highest put p99 and CPU time. Host contention is the likely cause, but the run was not repeated.
+
+## 1a0cd4f, the final code
+
+The same method. Every run met the gates with no violation, refused put or unfinished operation, and left 1.3 to 1.5 GB of
+dead bytes. In the order run, the host withheld 78, 1, 1, 1, 1,160 and 83 CPU-seconds.
+
+| Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Mounts | Makespan | CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| 109 | baseline | 21.3 | 34.7 | 85.0 | 22.4 | 0.14 | 1,430 | 242.1 | 1,360 |
+| 109 | 1a0cd4f | 20.6 | 36.0 | 86.2 | 22.7 | 0.02 | 1,439 | 236.3 | 1,211 |
+| 110 | baseline | 20.1 | 34.0 | 76.3 | 21.6 | 0.02 | 1,364 | 225.8 | 1,229 |
+| 110 | 1a0cd4f | 19.1 | 34.3 | 82.8 | 22.3 | 0.02 | 1,397 | 225.3 | 1,223 |
+| 114 | baseline | 23.9 | 39.6 | 92.7 | 22.9 | 0.38 | 1,393 | 243.0 | 1,428 |
+| 114 | 1a0cd4f | 22.3 | 36.8 | 98.5 | 23.1 | 0.03 | 1,414 | 244.2 | 1,499 |
+
+There is no overall gain. In all three pairs the interactive p50 is lower, by 0.7 to 1.5 s, while the campaign p99 is 1.2 to
+6.5 s higher and the archive p99 0.2 to 0.6 s higher, with 9 to 33 more mounts. The interactive p99 is 1.3 and 0.3 s higher in
+the first two pairs, and 2.8 s lower in the third, whose baseline run had the most host contention. The medians of every wait
+and of the makespan are inside the baseline's range.
+
+The median CPU time is 10% lower and just below the baseline's range, but that is not evidence of a gain: the pairs differ by
+-11%, -0.5% and +5%, and only the second pair ran without host contention. Contention is also the likely cause of the
+baseline's two high put p99 values. No run was repeated.
