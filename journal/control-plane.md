@@ -156,3 +156,7 @@ remains, because the alternative is to rewrite the creation times of millions of
 
 The first run with 50 million files, on two 8-core VMs and with two purge threads, gave 6,026 lookups/s, 70 s to queue, 137 s to
 purge the directory and 26 s for the listed paths, with a PUT and GET p99 of 43 and 35 ms against 20 and 15.
+
+On `1a0cd4f`, with all roles on one 32-core machine and data in RAM, the mount decision's p99 was 55.7 ms over 553 ticks
+(view 39.7, decide 19.3, apply 37.0), against the target of 50. Earlier code gave 31 to 53 ms on one machine, at half the recall
+rate or less, so this single run does not show whether the code or the load is the cause. It was not profiled.

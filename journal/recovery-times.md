@@ -27,3 +27,8 @@ The failed tape server held 30 to 47 jobs, and the failed buffer node 3,858 to 4
 an operation that never succeeded. The catalog trials had no failed request, and lost neither of their two mounts. In 6 of the
 10 buffer trials, the load retried one or two attempts that failed with `unavailable`. The synchronous standby's loss was not
 measured again.
+
+The catalog primary's trials were repeated on `1a0cd4f`, whose processes [search less often](scale-out.md#nine-processes-and-slow-members)
+for the primary. The gaps were 7.89, 8.02, 7.26, 9.31 and 6.09 s after SIGKILL, and 6.68, 7.78, 8.77, 6.89 and 7.48 s after a
+pause: the mean rose by 1.0 and 0.3 s. No request failed and no mount was lost. Ten trials just before these lost no mount
+either, but their gaps were not kept.
