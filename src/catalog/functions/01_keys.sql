@@ -1,0 +1,15 @@
+-- Key conditions for every lookup that leads to bytes or to destruction (R10). PostgreSQL does not compare a row with
+-- the index entry that led to it, so after a lost or stale page `column = key` returns whichever row has reused the
+-- slot. The planner inlines these functions: the first condition selects the index, and the second, which no index can
+-- serve, drops such a row. The second argument must be a variable or a column, because a subquery prevents inlining.
+-- An index-only scan reads no row, so a query must also use a column outside the index.
+
+CREATE FUNCTION has_key(key_column anyelement, key anyelement) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+  SELECT key_column = key AND coalesce(key_column = key, false)
+$$;
+
+-- `keys` has no null element. The check is a binary search if it is sorted, and a linear search otherwise.
+CREATE FUNCTION has_any_key(key_column anyelement, keys anyarray) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+  SELECT key_column = ANY (keys)
+         AND coalesce(keys[width_bucket(key_column, keys)] = key_column OR key_column = ANY (keys), false)
+$$;
