@@ -1,37 +1,5 @@
 -- The upload operations of namespace_operations.h.
 
--- Returns the reason why a new entry cannot take `path`, whose resolution is `target`, or null.
-CREATE FUNCTION check_destination(path text, target resolution, may_replace boolean) RETURNS jsonb LANGUAGE sql STABLE
-RETURN CASE WHEN target.is_below_file THEN make_error('not_a_directory', 'a parent of ' || path || ' is a file')
-            WHEN target.entry_id IS NULL THEN NULL
-            WHEN NOT is_file_id(target.entry_id) THEN make_error('is_a_directory', path || ' is a directory')
-            WHEN NOT may_replace THEN make_error('already_exists', path || ' already exists')
-            WHEN target.is_protected THEN make_protected_error(path) END;
-
--- Precondition: the namespace is locked. Gives `path` to the entry `id`, which has no name, and returns the refusal or
--- {"has_replaced"}. A replaced name is updated in place, so that a concurrent delete of the path finds the new file.
-CREATE FUNCTION link_entry(id bigint, path text, target resolution, may_replace boolean, user_name text) RETURNS jsonb
-LANGUAGE plpgsql AS $$
-DECLARE
-  refusal jsonb := check_destination(path, target, may_replace);
-  directory_id bigint;
-BEGIN
-  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
-  directory_id := create_directories(get_parent_path(path));
-  target.is_below_file := directory_id IS NULL;
-  LOOP
-    SELECT entry_id INTO target.entry_id FROM entries WHERE parent_id = directory_id AND name = get_base_name(path)
-    FOR UPDATE;
-    refusal := check_destination(path, target, may_replace);
-    IF refusal IS NOT NULL THEN RETURN refusal; END IF;
-    EXIT WHEN target.entry_id IS NOT NULL;
-    IF insert_entry(id, directory_id, get_base_name(path)) THEN RETURN '{"has_replaced": false}'; END IF;
-  END LOOP;
-  UPDATE entries SET entry_id = id, created_at_s = get_time() WHERE entry_id = target.entry_id;
-  PERFORM queue_purge(ARRAY[target.entry_id], get_time()), log_delete(user_name, 'replace', ARRAY[path]);
-  RETURN '{"has_replaced": true}';
-END $$;
-
 CREATE FUNCTION lock_identities(requests jsonb) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock(key)
