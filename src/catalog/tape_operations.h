@@ -28,6 +28,8 @@ struct TapeInfo {
   int64_t generation = 0;  // Grows when the tape is reclaimed or truncated.
   // The end of data after each truncation since the last reclaim, oldest first. A truncation keeps the label.
   std::vector<int64_t> truncated_lengths;
+  // The last end of data of each generation that has ended since the last record of a batch, oldest first.
+  std::vector<int64_t> past_end_positions;
   int64_t end_position = 0;  // The recorded end of data. Zero: this generation has no label yet.
   int64_t live_file_count = 0;
   int64_t live_bytes = 0;
@@ -38,6 +40,7 @@ struct TapeInfo {
   bool is_full = false;
   bool is_repacking = false;
   bool is_disabled = false;
+  bool is_disputed = false;                  // It can only be read and verified; see SetDisputes.
   std::optional<int64_t> intact_length;      // If set, the segments that end after it are lost.
   std::optional<double> oldest_delete_at_s;  // Of the dead bytes.
   std::optional<double> tail_since_s;        // A write mount has ended since then with data after end_position.
@@ -45,10 +48,10 @@ struct TapeInfo {
   DriveId failed_drive_id;                   // The drive of that mount.
   double verified_at_s = 0;                  // Or when it was labelled.
   int64_t verify_position = 0;               // Where an interrupted verification resumes.
-  FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths, end_position,
-             live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes, is_scratch, is_full, is_repacking,
-             is_disabled, intact_length, oldest_delete_at_s, tail_since_s, retry_at_s, failed_drive_id, verified_at_s,
-             verify_position)
+  FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths,
+             past_end_positions, end_position, live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes,
+             is_scratch, is_full, is_repacking, is_disabled, is_disputed, intact_length, oldest_delete_at_s,
+             tail_since_s, retry_at_s, failed_drive_id, verified_at_s, verify_position)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };

@@ -70,6 +70,7 @@ CREATE FUNCTION get_alarms(member_names text[] DEFAULT '{}') RETURNS jsonb LANGU
 BEGIN
   RETURN (SELECT jsonb_agg(alarm ORDER BY source, message) FROM (
     SELECT name source, message FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
+    UNION ALL SELECT * FROM dispute_alarms
     UNION ALL SELECT name, 'the node is down' FROM node_reports WHERE NOT (is_alive OR is_drained OR is_removed)
     UNION ALL SELECT 'cluster', format('%s of %s catalog members replicate; see `fta cluster status` on their machines',
                                        count(DISTINCT application_name) + 1, cardinality(member_names))

@@ -146,7 +146,8 @@ END $$;
 
 CREATE FUNCTION start_repack(id int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE tapes SET is_repacking = true WHERE tape_id = id AND NOT is_repacking AND NOT is_scratch;
+  UPDATE tapes SET is_repacking = true
+  WHERE has_key(tape_id, id) AND NOT is_repacking AND NOT is_scratch AND NOT is_tape_disputed(id);
   IF FOUND THEN PERFORM start_sweep(id); END IF;
 END $$;
 
@@ -179,7 +180,7 @@ DECLARE
   first_id int := coalesce((request->>'tape_id')::int, (request->>'after_tape_id')::int + 1, 0);
   last_id int := coalesce((request->>'tape_id')::int, 2147483647);
 BEGIN
-  RETURN to_jsonb(ARRAY(SELECT tapes FROM tapes
+  RETURN to_jsonb(ARRAY(SELECT described_tapes FROM described_tapes
                         WHERE tape_id BETWEEN first_id AND last_id AND (request->>'library' = '' OR library_id = library)
                         ORDER BY tape_id LIMIT (request->>'limit')::int));
 END $$;

@@ -76,7 +76,7 @@ BEGIN
              CASE WHEN kind IN ('archive', 'repack_archive') THEN coalesce(get_oldest_archive_time(key::int, kind = 'repack_archive'), get_time())
                   ELSE oldest_at_s END oldest_at_s
       FROM unnest(summaries)) queue),
-    'tapes', ARRAY(SELECT tapes FROM tapes WHERE tape_id = ANY (tape_ids)),
+    'tapes', ARRAY(SELECT described_tapes FROM described_tapes WHERE tape_id = ANY (tape_ids)),
     'pools', ARRAY(SELECT pools FROM pools),
     'drives', ARRAY(SELECT drive FROM (
       SELECT drive_id, library_id, activity, head_position, is_up AND NOT is_faulty AND node_id = ANY (live_node_ids) is_usable,
@@ -99,6 +99,7 @@ BEGIN
   SELECT * INTO tape FROM tapes WHERE tape_id = (decision->>'tape_id')::int AND library_id = drive.library_id
   FOR UPDATE SKIP LOCKED;
   IF NOT FOUND OR (tape.is_disabled AND mount_kind <> 'unload') OR (mount_kind = 'write' AND (tape.is_full OR tape.is_repacking))
+     OR (mount_kind IN ('write', 'erase') AND is_tape_disputed(tape.tape_id))
      OR EXISTS (SELECT FROM mounts WHERE drive_id = drive.drive_id) OR EXISTS (SELECT FROM mounts WHERE tape_id = tape.tape_id) THEN
     RETURN;
   END IF;
