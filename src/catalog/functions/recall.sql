@@ -20,7 +20,7 @@ CREATE FUNCTION get_recall_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql ST
 DECLARE
   id int := (SELECT tape_id FROM mounts WHERE mount_id = (request->>'mount_id')::bigint);
   start_position bigint := request->>'start_position';
-  blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
+  blocked_users text[] := get_blocked_users();
   max_file_count bigint := (SELECT small_request_file_count FROM scheduler_state WHERE id = ANY (expedited_tape_ids));
 BEGIN
   IF id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
@@ -42,18 +42,28 @@ DECLARE
   mount mounts := lock_mount(request);
   file files;
   segment segments;
+  tape tapes;
   failure_count int;
+  is_second_error boolean;
 BEGIN
   IF mount.mount_id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
   SELECT * INTO file FROM files WHERE file_id = (request->>'file_id')::bigint FOR UPDATE;
   SELECT * INTO segment FROM segments
   WHERE file_id = file.file_id AND tape_id + 0 = mount.tape_id AND position + 0 = (request->>'position')::bigint;
   IF NOT FOUND THEN RETURN '{}'; END IF;
-  UPDATE recall_jobs SET attempt_count = attempt_count + 1, failed_mount_id = mount.mount_id
-  WHERE file_id = file.file_id AND failed_mount_id IS DISTINCT FROM mount.mount_id RETURNING attempt_count INTO failure_count;
-  -- One error can be the drive's fault, so the copy is marked damaged only after the second.
-  IF (request->'is_data_wrong')::boolean OR failure_count % 2 = 0
-     OR (mount.kind = 'verify' AND (SELECT failed_drive_id IS NOT NULL FROM tapes WHERE tape_id = mount.tape_id)) THEN
+  SELECT * INTO tape FROM tapes WHERE tape_id = mount.tape_id FOR UPDATE;
+  UPDATE tapes SET read_error_file_id = file.file_id, read_error_mount_id = mount.mount_id
+  WHERE tape_id = mount.tape_id;
+  UPDATE recall_jobs SET attempt_count = attempt_count + 1, failed_mount_id = mount.mount_id,
+                         read_error_tape_ids = read_error_tape_ids || mount.tape_id
+  WHERE file_id = file.file_id AND failed_mount_id IS DISTINCT FROM mount.mount_id
+  RETURNING attempt_count, cardinality(array_positions(read_error_tape_ids, mount.tape_id)) % 2 = 0
+  INTO failure_count, is_second_error;
+  -- One error can be the drive's fault, so a copy is marked damaged only after its own second: within one recall job,
+  -- or, for a verification, which has no job, in consecutive failed mounts of its tape.
+  IF (request->'is_data_wrong')::boolean OR is_second_error
+     OR (mount.kind = 'verify' AND tape.failed_drive_id IS NOT NULL AND tape.read_error_file_id = file.file_id
+         AND tape.read_error_mount_id <> mount.mount_id) THEN
     IF NOT segment.is_damaged THEN
       UPDATE segments SET is_damaged = true WHERE file_id = file.file_id AND copy_number = segment.copy_number;
       PERFORM start_sweep(mount.tape_id);
@@ -72,7 +82,7 @@ END $$;
 -- See maintenance_operations.h.
 CREATE FUNCTION reassign_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
+  blocked_users text[] := get_blocked_users();
   file_ids bigint[];
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
