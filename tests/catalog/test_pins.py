@@ -1,4 +1,4 @@
-"""The budget for pins on files that are already on disk."""
+"""The pin budget."""
 
 import pytest
 
@@ -27,6 +27,7 @@ def test_file_on_disk_completes_without_a_recall_when_budget_frees(catalog, wait
 
 def test_waiting_file_that_is_evicted_is_recalled(catalog, waiting_request_id):
     assert catalog.evict_all() == ["recall", "removed", "removed", "removed"]
+    catalog.require("release_files", request_id=waiting_request_id, user="user", paths=["/f"])
     catalog.publish(catalog.get_value("SELECT file_id FROM recall_jobs"))
     assert catalog.get_stage_states(waiting_request_id)["/g"] == "completed"
 
