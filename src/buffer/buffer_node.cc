@@ -61,6 +61,11 @@ struct BufferNode::Parts {
       report.buffer.max_oversize_repack_bytes = 0;
       report.alarms.push_back("the buffer disk refuses writes: " + status.error().message);
     }
+    if (const int64_t replica_count = local.table.count_replicas_in_doubt(); replica_count > 0) {
+      report.alarms.push_back(
+          fmt::format("{} replicas are kept because their catalog records are missing or disputed; see `fta audit`",
+                      replica_count));
+    }
     visit_fields(local.counters, [&](const char* name, const auto& count) { report.counters[name] = count.load(); });
     visit_fields(report.buffer, [&](const char* name, int64_t value) { set_gauge(name, value); });
     set_gauge("replica_count", local.table.get_replica_count());

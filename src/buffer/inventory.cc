@@ -96,7 +96,7 @@ class Audit {
       }
     }
     return resolve_replicas(context_, suspects, false, [&](const StoredReplica& suspect, ReplicaState state) {
-      if (state == ReplicaState::removed) return;
+      if (is_unrecorded(state)) return;
       const auto& [record, error] = failures.at(suspect.key.replica_id);
       std::error_code ignored;
       const bool exists = std::filesystem::exists(local_.store.get_path(suspect.key), ignored);
@@ -111,7 +111,7 @@ class Audit {
     FTA_TRY(resolve_replicas(context_, files, false, [&](const StoredReplica& file, ReplicaState state) {
       const std::optional<ReplicaInfo> info = local_.table.find(file.key.replica_id);
       if (info && info->state == ReplicaState::uploading) return;  // Its publish can be pending.
-      if (state == ReplicaState::removed || state == ReplicaState::unknown) suspects.push_back(file.key);
+      if (is_unrecorded(state)) suspects.push_back(file.key);
     }));
     if (suspects.empty()) return {};
     if (!local_.poll_trigger.wait_for_notices(context_.config.settings.catalog_wait_s)) {
@@ -124,7 +124,7 @@ class Audit {
     orphans.reserve(suspects.size());
     for (const ReplicaKey& key : suspects) orphans.push_back({key});
     return resolve_replicas(context_, orphans, false, [&](const StoredReplica& file, ReplicaState state) {
-      if ((state == ReplicaState::removed || state == ReplicaState::unknown) && is_orphan(file.key)) {
+      if (is_unrecorded(state) && is_orphan(file.key)) {
         add_violation("orphan_replica", file.key, "the catalog does not record it, and no unlink is pending");
       }
     });

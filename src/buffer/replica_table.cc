@@ -40,13 +40,14 @@ ReplicaTable::Queue* ReplicaTable::get_queue(const ReplicaInfo& info) {
     case ReplicaState::removed:
       return &removed_;
     default:
-      return nullptr;
+      return is_in_doubt(info.state) ? &in_doubt_ : nullptr;
   }
 }
 
 void ReplicaTable::count_replica(const ReplicaInfo& info, int sign) {
   used_bytes_ += sign * info.used_bytes;
   reference_count_ += sign * info.reference_count;
+  if (is_in_doubt(info.state)) in_doubt_count_ += sign;
   if (!is_held(info)) (info.state == ReplicaState::removed ? removed_bytes_ : evictable_bytes_) += sign * info.size;
 }
 
@@ -248,6 +249,18 @@ std::vector<ReplicaKey> ReplicaTable::list_stale_uploads(double timeout_s, size_
   return keys;
 }
 
+std::vector<ReplicaKey> ReplicaTable::take_replicas_in_doubt(double interval_s, size_t limit) {
+  const std::lock_guard lock(mutex_);
+  const double now_s = get_monotonic_s();
+  std::vector<ReplicaKey> keys;
+  while (!in_doubt_.empty() && keys.size() < limit && in_doubt_.front().queued_at_s < now_s - interval_s) {
+    in_doubt_.front().queued_at_s = now_s;
+    keys.push_back(in_doubt_.front().key);
+    in_doubt_.splice(in_doubt_.end(), in_doubt_, in_doubt_.begin());
+  }
+  return keys;
+}
+
 void ReplicaTable::request_copy(Entry& entry) {
   if (std::exchange(entry.has_copy_request, true)) return;
   copy_requests_.push_back(entry.key.replica_id);
@@ -300,6 +313,11 @@ catalog::BufferReport ReplicaTable::get_report() const {
 int64_t ReplicaTable::get_replica_count() const {
   const std::lock_guard lock(mutex_);
   return std::ssize(entries_);
+}
+
+int64_t ReplicaTable::count_replicas_in_doubt() const {
+  const std::lock_guard lock(mutex_);
+  return in_doubt_count_;
 }
 
 }  // namespace fta::buffer

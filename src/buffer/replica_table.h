@@ -23,6 +23,16 @@ inline bool is_evictable(ReplicaState state) {
   return state == ReplicaState::cached || state == ReplicaState::spare || state == ReplicaState::eviction_requested;
 }
 
+// True if the catalog's records are incomplete or disagree. No notice follows when that ends.
+inline bool is_in_doubt(ReplicaState state) {
+  return state == ReplicaState::disputed || state == ReplicaState::unexplained;
+}
+
+// True for the answers about a replica that the catalog has no valid record of.
+inline bool is_unrecorded(ReplicaState state) {
+  return state == ReplicaState::removed || state == ReplicaState::unexplained || state == ReplicaState::unknown;
+}
+
 struct ReplicaInfo {
   ReplicaKey key;
   int64_t size = 0;        // Reserved; final once the replica is complete.
@@ -75,6 +85,8 @@ class ReplicaTable {
 
   // Up to `limit` replicas that have been complete, idle and `uploading` for `timeout_s`.
   std::vector<ReplicaKey> list_stale_uploads(double timeout_s, size_t limit) const;
+  // Up to `limit` idle replicas that are in doubt, each at most once in `interval_s`.
+  std::vector<ReplicaKey> take_replicas_in_doubt(double interval_s, size_t limit);
   // Waits for a replica whose needs_copy has been set. Returns nothing if `stop` is requested.
   std::optional<ReplicaId> take_copy_request(const std::stop_token& stop);
   void repeat_copy_request(ReplicaId replica_id);
@@ -82,6 +94,7 @@ class ReplicaTable {
   std::optional<ReplicaInfo> find(ReplicaId replica_id) const;
   catalog::BufferReport get_report() const;
   int64_t get_replica_count() const;
+  int64_t count_replicas_in_doubt() const;
 
  private:
   struct Entry : ReplicaInfo, boost::intrusive::list_base_hook<> {
@@ -108,12 +121,13 @@ class ReplicaTable {
   SpaceLedger ledger_;
   std::unordered_map<ReplicaId, Entry> entries_;
   // The unreferenced, unclaimed replicas in each state, oldest first.
-  Queue uploading_, eviction_requested_, spare_, cached_, removed_;
+  Queue uploading_, eviction_requested_, spare_, cached_, removed_, in_doubt_;
   std::deque<ReplicaId> copy_requests_;
   int64_t used_bytes_ = 0;
   int64_t evictable_bytes_ = 0;  // Not held, and not removed.
   int64_t removed_bytes_ = 0;    // Not held, and removed.
   int64_t reference_count_ = 0;
+  int64_t in_doubt_count_ = 0;
 };
 
 }  // namespace fta::buffer

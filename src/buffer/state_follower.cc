@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kBatchSize = 2000;
 constexpr size_t kMaxDeferredCount = 20'000;
 constexpr double kRetryDelayS = 0.5;
+constexpr double kResolveIntervalS = 2;
 
 bool is_draining(const catalog::Membership& membership) {
   const auto nodes = membership.get_nodes();
@@ -36,8 +37,10 @@ void StateFollower::follow_catalog(const std::stop_token& stop) {
   const double interval_s =
       node::get_poll_interval_s(context_.config, Role::buffer, context_.config.settings.notice_poll_interval_s);
   while (local_.poll_trigger.begin_poll(interval_s, stop)) {
-    const Status status =
-        poll_notices().and_then([&] { return evict_replicas(); }).and_then([&] { return abort_stale_uploads(); });
+    const Status status = poll_notices()
+                              .and_then([&] { return evict_replicas(); })
+                              .and_then([&] { return abort_stale_uploads(); })
+                              .and_then([&] { return resolve_replicas_in_doubt(); });
     if (!status && sleep_for(kRetryDelayS, stop)) {
       spdlog::warn("retrying to follow the catalog after: {}", status.error().message);
     }
@@ -80,7 +83,7 @@ Status StateFollower::poll_notices() {
 Status StateFollower::report_absent_replicas(const std::vector<catalog::ReplicaNotice>& notices) {
   catalog::ReportLostReplicas report{context_.membership.get_incarnation()};
   for (const catalog::ReplicaNotice& notice : notices) {
-    if (notice.state == ReplicaState::removed || notice.state == ReplicaState::unknown) continue;
+    if (is_unrecorded(notice.state)) continue;
     const std::optional<ReplicaInfo> info = local_.table.find(notice.replica_id);
     if (!info || info->state == ReplicaState::removed) report.replicas.push_back({notice.replica_id, notice.file_id});
   }
@@ -117,9 +120,19 @@ Status StateFollower::abort_stale_uploads() {
       local_.table.list_stale_uploads(context_.config.settings.upload_commit_timeout_s, kBatchSize);
   if (keys.empty()) return {};
   FTA_FAULT_POINT("write.before_cleanup");
+  FTA_TRY(resolve_replicas(keys));
+  FTA_FAULT_POINT("write.after_cleanup");
+  return {};
+}
+
+Status StateFollower::resolve_replicas_in_doubt() {
+  const std::vector<ReplicaKey> keys = local_.table.take_replicas_in_doubt(kResolveIntervalS, kBatchSize);
+  return keys.empty() ? Status() : resolve_replicas(keys);
+}
+
+Status StateFollower::resolve_replicas(const std::vector<ReplicaKey>& keys) {
   const auto states =
       FTA_TRY(context_.get_catalog().call(catalog::ResolveReplicas{context_.membership.get_incarnation(), keys, true}));
-  FTA_FAULT_POINT("write.after_cleanup");
   for (size_t index = 0; index < keys.size(); ++index) apply_state(keys[index].replica_id, states.at(index));
   return {};
 }

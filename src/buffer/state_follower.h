@@ -20,6 +20,8 @@ class StateFollower {
   Status report_absent_replicas(const std::vector<catalog::ReplicaNotice>& notices);
   Status evict_replicas();
   Status abort_stale_uploads();
+  Status resolve_replicas_in_doubt();
+  Status resolve_replicas(const std::vector<ReplicaKey>& keys);
   // Returns false if the replica is absent.
   bool apply_state(ReplicaId replica_id, ReplicaState state, std::optional<bool> needs_copy = {});
   void unlink_removed_replicas(const std::stop_token& stop);

@@ -16,10 +16,12 @@ namespace fta::catalog {
 // cached              evictable
 // spare               evictable, and another node has a replica: evict it first
 // eviction_requested  evictable, and a user asked: evict it as soon as no reader uses it
-// removed             the positive answer of R7: unlink it once no reader uses it
+// removed             an order or a tombstone says so (R7, R10): unlink it once no reader uses it
+// disputed            members or records disagree about its file or tapes: keep it under an alarm, and resolve it again
+// unexplained         its row or its file's is missing, with no order or tombstone: the same
 // unknown             the catalog has never issued this file id: keep the data and call halt_cluster
 BOOST_DEFINE_ENUM_CLASS(ReplicaState, uploading, ingest, repack, repack_queued, recall, cached, spare,
-                        eviction_requested, removed, unknown)
+                        eviction_requested, removed, disputed, unexplained, unknown)
 
 struct ReplicaKey {
   ReplicaId replica_id;
@@ -51,9 +53,8 @@ struct PollReplicaNotices {
 };
 
 // Returns the state of replicas found on this node's disk, in order, and first aborts their uploads if
-// `aborts_uploads`; that also records an unrecorded replica if it is the last readable copy of a live file. A `removed`
-// answer is final, provided that the upload was registered before the replica was completed and that this incarnation
-// has no PublishReplica pending for it.
+// `aborts_uploads`. That also orders an unrecorded replica of an existing file unlinked if the file is safe on tape,
+// and otherwise records it; this incarnation must then have no PublishReplica pending for it. `removed` is final.
 struct ResolveReplicas {
   FTA_OPERATION(resolve_replicas, bulk, std::vector<ReplicaState>)
   Incarnation incarnation;

@@ -33,6 +33,10 @@ Status admit_tape(Mount& mount, bool will_write) {
   const TapeFinding finding =
       FTA_TRY(check_tape(mount.drive, mount.context.config.cluster_id, mount.mounted, will_write));
   if (finding.kind == Kind::catalog_conflict) mount.context.membership.halt_cluster(finding.detail);
+  if (tape.is_disputed) {
+    // The cartridge memory stays as it is, for the comparison with whichever record turns out to be right.
+    return will_write ? make_error(ErrorCode::fenced, "the records of tape {} are disputed", tape.name) : Status{};
+  }
   if (finding.kind == Kind::consistent) {
     const CartridgeMemory memory = mount.make_memory(tape.end_position);
     return mount.drive.get_device().read_memory() == memory ? Status{} : mount.drive.get_device().write_memory(memory);

@@ -68,10 +68,15 @@ std::optional<std::string> find_catalog_conflict(const CartridgeMemory& seen, co
   if (seen.label.cluster_id != cluster_id) {
     return fmt::format("tape {} belongs to cluster {}, not {}", tape.name, seen.label.cluster_id, cluster_id);
   }
-  if (seen.label.tape_id == tape.tape_id &&
-      std::pair(seen.label.generation, seen.end_position) > std::pair(tape.generation, tape.end_position)) {
+  if (seen.label.tape_id != tape.tape_id) return std::nullopt;
+  // R10: a reclaim or truncation that did not know all the data of the cartridge's generation is void.
+  const int64_t lag = tape.generation - seen.label.generation;
+  const auto recorded = lag > 0 && lag <= std::ssize(tape.past_end_positions)
+                            ? std::pair(seen.label.generation, *(tape.past_end_positions.end() - lag))
+                            : std::pair(tape.generation, tape.end_position);
+  if (std::pair(seen.label.generation, seen.end_position) > recorded) {
     return fmt::format("the catalog is older than tape {}: it has generation {} and end {}, the tape has {} and {}",
-                       tape.name, tape.generation, tape.end_position, seen.label.generation, seen.end_position);
+                       tape.name, recorded.first, recorded.second, seen.label.generation, seen.end_position);
   }
   return std::nullopt;
 }

@@ -169,7 +169,8 @@ def socket_directory():
                        check=True, stdout=subprocess.DEVNULL)
 
     run_program("initdb", "-U", "fta", "-E", "UTF8", "--locale=C", "--no-sync")
-    run_program("pg_ctl", "start", "-l", f"{directory}/log", "-o", f"-k {directory} -h '' -F")
+    run_program("pg_ctl", "start", "-l", f"{directory}/log", "-o",
+                f"-k {directory} -h '' -F -c track_commit_timestamp=on")
     try:
         Session(directory, "postgres").query("CREATE DATABASE empty_catalog")
         session = Session(directory, "empty_catalog")

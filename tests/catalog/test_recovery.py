@@ -46,6 +46,8 @@ def test_returning_disk_keeps_the_last_copy_of_a_file(catalog):
     report_empty_disk(catalog, 1)
     catalog.delete("/deleted")
     assert catalog.look_up("/last")["locality"] == "lost"
+    assert catalog.require("resolve_replicas", **returning_disk) == ["removed", "ingest", "ingest"]
+    catalog.maintain()  # Only the purge records that a file without a name is deleted.
     assert catalog.require("resolve_replicas", **returning_disk) == ["removed", "ingest", "removed"]
     catalog.archive()
     assert catalog.look_up("/last")["locality"] == "disk_and_tape"

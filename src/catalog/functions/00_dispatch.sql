@@ -77,12 +77,13 @@ END $$;
 -- Returns the node id, or null.
 CREATE FUNCTION lock_incarnation(request jsonb) RETURNS int LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN (SELECT node_id FROM nodes WHERE incarnation = (request->>'incarnation')::bigint AND NOT is_removed FOR SHARE);
+  RETURN (SELECT node_id FROM nodes
+          WHERE has_key(incarnation, (request->>'incarnation')::bigint) AND NOT is_removed FOR SHARE);
 END $$;
 
 CREATE FUNCTION lock_mount(request jsonb) RETURNS mounts LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN (SELECT mounts FROM mounts WHERE mount_id = (request->>'mount_id')::bigint FOR SHARE);
+  RETURN (SELECT mounts FROM mounts WHERE has_key(mount_id, (request->>'mount_id')::bigint) FOR SHARE);
 END $$;
 
 -- R4: callers re-check their condition in a later statement. Returns the ids of the files that exist.

@@ -12,19 +12,19 @@ SELECT *, (SELECT is_alive AND is_ready FROM nodes WHERE node_id = replicas.node
 CREATE VIEW tape_copies AS
 SELECT segments.*, tape.name tape_name, tape.library_id, tape.is_repacking,
        NOT is_damaged AND coalesce(position + length <= tape.intact_length, true) is_healthy
-FROM segments, LATERAL (SELECT * FROM tapes WHERE tape_id = segments.tape_id OFFSET 0) tape;
+FROM segments, LATERAL (SELECT * FROM tapes WHERE has_key(tape_id, segments.tape_id) OFFSET 0) tape;
 
 -- A query evaluates only the columns that it uses, at a fraction of the cost of a function call for each row.
 CREATE VIEW file_conditions AS
 SELECT *,
-       (SELECT pool_ids FROM storage_classes WHERE class_id = files.class_id) pool_ids,
-       (SELECT count(*) FROM tape_copies WHERE file_id = files.file_id AND is_healthy) healthy_copy_count,
-       ARRAY(SELECT copy_number::int FROM tape_copies WHERE file_id = files.file_id AND is_healthy AND NOT is_repacking)
-         current_copy_numbers,
+       (SELECT pool_ids FROM storage_classes WHERE has_key(class_id, files.class_id)) pool_ids,
+       (SELECT count(*) FROM tape_copies WHERE has_key(file_id, files.file_id) AND is_healthy) healthy_copy_count,
+       ARRAY(SELECT copy_number::int FROM tape_copies
+             WHERE has_key(file_id, files.file_id) AND is_healthy AND NOT is_repacking) current_copy_numbers,
        -- Null if it has no replica at all.
-       (SELECT bool_or(is_available) FROM located_replicas WHERE file_id = files.file_id) is_on_disk,
+       (SELECT bool_or(is_available) FROM located_replicas WHERE has_key(file_id, files.file_id)) is_on_disk,
        (SELECT coalesce(jsonb_agg(jsonb_build_object('replica_id', replica_id, 'node_id', node_id)), '[]')
-        FROM located_replicas WHERE file_id = files.file_id AND is_available) replica_locations,
+        FROM located_replicas WHERE has_key(file_id, files.file_id) AND is_available) replica_locations,
        -- Null if it has neither a waiting request nor a pin.
        (SELECT bool_or(state = 'submitted') FROM stage_files WHERE file_id = files.file_id) is_waiting,
        (SELECT count(*) > 0 FROM stage_files WHERE file_id = files.file_id AND state = 'completed') is_pinned,
@@ -32,7 +32,7 @@ SELECT *,
        (SELECT count(*) > 0 FROM recall_jobs WHERE file_id = files.file_id) has_recall_job
 FROM files;
 
--- P1, P4: has_all_copies is the condition for reporting a file as archived, and for evicting it.
+-- P1, P4: has_all_copies is the condition for reporting a file as archived. An eviction needs file_safety too.
 CREATE VIEW file_states AS
 SELECT *, CASE WHEN size = 0 THEN 'none'
                WHEN is_archived AND has_all_copies THEN CASE WHEN is_on_disk THEN 'disk_and_tape' ELSE 'tape' END
@@ -42,28 +42,8 @@ FROM (SELECT *, healthy_copy_count = cardinality(pool_ids) has_all_copies FROM f
 
 CREATE FUNCTION get_locality(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT locality FROM file_states WHERE file_id = id);
+  RETURN (SELECT locality FROM file_states WHERE has_key(file_id, id));
 END $$;
-
--- See ReplicaState in replica_operations.h.
-CREATE VIEW replica_states AS
-SELECT *, (SELECT CASE WHEN NOT is_archived THEN 'ingest'
-                       WHEN NOT has_all_copies THEN 'repack'
-                       WHEN replica.is_eviction_requested AND NOT is_pinned AND NOT has_archive_job THEN 'eviction_requested'
-                       WHEN (SELECT bool_or(is_available) FROM located_replicas
-                             WHERE file_id = replica.file_id AND replica_id + 0 < replica.replica_id) THEN 'spare'
-                       WHEN is_pinned THEN 'recall' WHEN has_archive_job THEN 'repack_queued' ELSE 'cached' END
-           FROM file_states WHERE file_id = replica.file_id) state
-FROM replicas replica;
-
--- Returns one row, also for a replica that is not recorded. The planner inlines it in a FROM clause.
-CREATE FUNCTION select_replica_state(id bigint, target_replica_id bigint) RETURNS TABLE (state text) LANGUAGE sql STABLE
-BEGIN ATOMIC
-  SELECT coalesce((SELECT state FROM replica_states WHERE file_id = id AND replica_id + 0 = target_replica_id),
-                  (SELECT 'uploading' FROM uploads WHERE file_id = id AND NOT is_aborted),
-                  (SELECT 'removed' FROM issued_file_ids WHERE incarnation = id >> 36 AND id <= max_file_id), 'unknown')
-  OFFSET 0;
-END;
 
 CREATE FUNCTION notify_replicas(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -78,7 +58,7 @@ BEGIN
   SET file_id = NULL, pin_expires_at_s = NULL, finished_at_s = coalesce(finished_at_s, get_time()),
       state = CASE state WHEN 'submitted' THEN 'failed' ELSE state END,
       error = CASE state WHEN 'submitted' THEN message END
-  WHERE file_id = ANY (file_ids);
+  WHERE has_any_key(file_id, file_ids);
 END $$;
 
 -- See LibraryCost in scheduler_operations.h. A cost of 900 or more means that the tape cannot be read now.
@@ -96,7 +76,7 @@ END $$;
 -- is_rerouting a job leaves its copy for an equally good one that can be read.
 CREATE FUNCTION queue_recalls(file_ids bigint[], is_rerouting boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  blocked_users text[] := (SELECT blocked_users FROM scheduler_state);
+  blocked_users text[] := get_blocked_users();
   costs jsonb := (SELECT jsonb_object_agg(tape_id, get_read_cost(tape_id))
                   FROM (SELECT DISTINCT tape_id + 0 tape_id FROM segments WHERE file_id = ANY (file_ids) AND detached_tape_id IS NULL) used);
 BEGIN
@@ -108,7 +88,7 @@ BEGIN
     FROM (SELECT *, (costs->(tape_id::text))::int cost,
                  (SELECT count(*) > 0 FROM recall_jobs
                   WHERE file_id = copy.file_id AND tape_id + 0 = copy.tape_id AND position + 0 = copy.position) is_current
-          FROM tape_copies copy WHERE file_id = files.file_id) copies
+          FROM tape_copies copy WHERE has_key(file_id, files.file_id)) copies
     ORDER BY NOT is_healthy, is_rerouting AND cost >= 900, is_current = (is_rerouting AND cost < 900), cost, hashint4(tape_id)
     LIMIT 1) source
   -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
@@ -133,28 +113,21 @@ DECLARE ids record;
 BEGIN
   IF cardinality(file_ids) > 0 IS NOT TRUE THEN RETURN; END IF;
   SELECT array_agg(file_id) FILTER (WHERE is_on_disk AND lacks_copy) to_archive,
-         array_agg(file_id) FILTER (WHERE is_on_disk AND is_waiting AND can_pin) to_pin,
-         array_agg(file_id) FILTER (WHERE is_on_disk AND is_waiting AND NOT can_pin) to_defer,
+         array_agg(file_id) FILTER (WHERE is_on_disk AND is_waiting) to_pin,
+         array_agg(file_id) FILTER (WHERE is_on_disk IS NULL AND lacks_copy) to_check_for_loss,
          array_agg(file_id) FILTER (WHERE needs_recall) to_recall,
          array_agg(file_id) FILTER (WHERE has_recall_job AND NOT needs_recall) to_dequeue,
          array_agg(file_id) FILTER (WHERE needs_recall AND is_on_disk IS NULL AND NOT has_tape_copy) to_fail,
          array_agg(file_id) FILTER (WHERE is_on_disk IS NOT NULL) to_notify
   INTO ids
-  FROM (SELECT file_id, is_on_disk, is_waiting, has_recall_job, may_pin OR is_pinned can_pin,
+  FROM (SELECT file_id, is_on_disk, is_waiting, has_recall_job,
                cardinality(current_copy_numbers) < cardinality(pool_ids) lacks_copy
         FROM file_states WHERE file_id = ANY (file_ids) AND size > 0 OFFSET 0) state,
        LATERAL (SELECT is_on_disk IS NOT TRUE AND (is_waiting IS NOT NULL OR lacks_copy) needs_recall,
                        (SELECT count(*) > 0 FROM tape_copies WHERE file_id = state.file_id) has_tape_copy) derived;
   IF ids.to_archive IS NOT NULL THEN PERFORM queue_archive_jobs(ids.to_archive); END IF;
-  IF ids.to_pin IS NOT NULL THEN
-    UPDATE stage_files SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = get_uptime() + pin_lifetime_s
-    WHERE file_id = ANY (ids.to_pin) AND state = 'submitted';
-    UPDATE replicas SET is_eviction_requested = false WHERE file_id = ANY (ids.to_pin) AND is_eviction_requested;
-  END IF;
-  IF ids.to_defer IS NOT NULL THEN
-    INSERT INTO pin_waiters SELECT user_name, file_id, size FROM stage_files WHERE file_id = ANY (ids.to_defer)
-    ON CONFLICT DO NOTHING;
-  END IF;
+  IF ids.to_pin IS NOT NULL THEN PERFORM serve_waiting_requests(ids.to_pin, may_pin); END IF;
+  IF ids.to_check_for_loss IS NOT NULL THEN PERFORM record_lost_files(ids.to_check_for_loss); END IF;
   IF ids.to_recall IS NOT NULL THEN PERFORM queue_recalls(ids.to_recall); END IF;
   IF ids.to_dequeue IS NOT NULL THEN DELETE FROM recall_jobs WHERE file_id = ANY (ids.to_dequeue); END IF;
   IF ids.to_fail IS NOT NULL THEN
@@ -191,12 +164,13 @@ BEGIN
                FROM unnest(tape_ids, detached_tape_ids, sizes) removed (tape_id, detached_tape_id, size)
                GROUP BY tape_id, detached_tape_id ORDER BY coalesce(tape_id, detached_tape_id) LOOP
     IF total.tape_id IS NULL THEN
-      UPDATE tapes SET detached_bytes = detached_bytes - total.byte_count WHERE tape_id = total.detached_tape_id;
+      UPDATE tapes SET detached_bytes = detached_bytes - total.byte_count
+      WHERE has_key(tape_id, total.detached_tape_id);
     ELSE
       UPDATE tapes SET live_file_count = live_file_count - total.file_count, live_bytes = live_bytes - total.byte_count,
                        dead_bytes = dead_bytes + total.byte_count,
                        oldest_delete_at_s = least(oldest_delete_at_s, deleted_at_s)
-      WHERE tape_id = total.tape_id;
+      WHERE has_key(tape_id, total.tape_id);
     END IF;
   END LOOP;
 END $$;

@@ -79,6 +79,7 @@ END $$;
 
 CREATE FUNCTION claim_archive_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET enable_sort = off AS $$
 DECLARE
+  deleted_file_delay_s CONSTANT float8 := 60;
   mount mounts := lock_mount(request);
   claim bigint := request->>'claim_id';
   pool int := (SELECT pool_id FROM tapes WHERE tape_id = mount.tape_id);
@@ -103,7 +104,10 @@ DECLARE
   oldest archive_jobs;
   -- A cursor locks only the rows that are fetched, and passes each index entry once.
   dataset_jobs CURSOR FOR
-    SELECT file_id, copy_number, size, (SELECT header_path FROM select_header_path(file_id)) path FROM archive_jobs
+    SELECT file_id, copy_number, size,
+           (SELECT header_path FROM files, select_header_path(file_id)
+            WHERE has_key(file_id, archive_jobs.file_id) AND size = archive_jobs.size) path
+    FROM archive_jobs
     WHERE dataset_id = dataset AND pool_id + 0 = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
     ORDER BY created_at_s + 0 FOR UPDATE SKIP LOCKED;
   job record;
@@ -135,7 +139,9 @@ BEGIN
       is_repair := mount.is_repack AND is_repair_job(job.file_id, job.copy_number);
       IF is_repair AND repair_space_bytes IS NULL THEN repair_space_bytes := get_repair_space(pool); END IF;
       IF job.path IS NULL THEN
-        DELETE FROM archive_jobs WHERE file_id = job.file_id AND copy_number = job.copy_number;
+        -- Only the purge drops the job, because a damaged page can hide a live file too.
+        UPDATE archive_jobs SET retry_at_s = get_time() + deleted_file_delay_s
+        WHERE file_id = job.file_id AND copy_number = job.copy_number;
         claimed_count := claimed_count + 1;  -- Bounds the transaction while a large delete is being purged.
       ELSIF (job_bytes > free_bytes AND job_bytes > blank_bytes)  -- It needs a larger tape, and must block no other job.
             OR (is_repair AND job_bytes > repair_space_bytes) THEN
@@ -168,7 +174,7 @@ BEGIN
     SELECT (SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'path', header_path, 'size', size,
                                       'adler32', adler32, 'attempt_count', attempt_count,
                                       'replicas', replica_locations)
-            FROM file_states, select_header_path(file_id) WHERE file_id = claimed.file_id)
+            FROM file_states, select_header_path(file_id) WHERE has_key(file_id, claimed.file_id))
     FROM (SELECT * FROM archive_jobs WHERE mount_id = mount.mount_id AND claim_id = claim OFFSET 0) claimed
     ORDER BY min(created_at_s) OVER (PARTITION BY dataset_id), dataset_id, created_at_s, file_id));
 END $$;
@@ -254,23 +260,25 @@ DECLARE
 BEGIN
   IF mount.mount_id IS NULL OR mount.kind NOT IN ('write', 'erase') THEN RETURN make_fenced_error('mount'); END IF;
   PERFORM lock_for_record_segments(jsonb_build_array(request));
-  SELECT * INTO tape FROM tapes WHERE tape_id = mount.tape_id AND generation = (request->>'generation')::bigint;
+  SELECT * INTO tape FROM tapes WHERE has_key(tape_id, mount.tape_id) AND generation = (request->>'generation')::bigint;
   IF tape.end_position = new_end_position THEN RETURN '{}'; END IF;  -- A repeat.
   IF tape.end_position IS DISTINCT FROM start_position OR new_end_position < start_position THEN
     RETURN make_error('fenced', format('the batch starts at %s, but the recorded end of data in generation %s is %s',
                                        start_position, request->>'generation', tape.end_position));
   END IF;
   IF start_position = 0 THEN  -- The label has replaced the previous generation.
-    UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, verified_at_s = get_time() WHERE tape_id = tape.tape_id;
+    UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, verified_at_s = get_time()
+    WHERE has_key(tape_id, tape.tape_id);
   END IF;
   SELECT count(*) live_count, coalesce(sum(size), 0) live_bytes, max(size) max_file_bytes,
          (SELECT coalesce(sum(size), 0) FROM unnest(written)) - coalesce(sum(size), 0) dead_bytes
   INTO total FROM unnest(swap_in_segments(mount, written));
-  UPDATE tapes SET end_position = new_end_position, last_file_id = (request->'segments'->-1->>'file_id')::bigint,
+  UPDATE tapes SET past_end_positions = '{}',  -- The mount has written this generation to the cartridge memory.
+                   end_position = new_end_position, last_file_id = (request->'segments'->-1->>'file_id')::bigint,
                    is_scratch = is_scratch AND cardinality(written) = 0, live_file_count = live_file_count + total.live_count,
                    live_bytes = live_bytes + total.live_bytes, dead_bytes = dead_bytes + total.dead_bytes,
                    max_file_bytes = greatest(max_file_bytes, total.max_file_bytes),
                    oldest_delete_at_s = least(oldest_delete_at_s, CASE WHEN total.dead_bytes > 0 THEN get_time() END)
-  WHERE tape_id = tape.tape_id;
+  WHERE has_key(tape_id, tape.tape_id);
   RETURN '{}';
 END $$;

@@ -67,7 +67,6 @@ BEGIN
   GET DIAGNOSTICS item_count = ROW_COUNT;
   DELETE FROM delete_log WHERE log_id = ANY (ARRAY(SELECT log_id FROM delete_log ORDER BY log_id LIMIT row_limit))
                                AND deleted_at_s < get_time() - (request->'delete_log_lifetime_s')::float8;
-  DELETE FROM uploads WHERE is_aborted AND uptime_s < retry_cutoff_s;
   PERFORM abort_uploads(ARRAY(SELECT file_id FROM uploads WHERE NOT is_aborted AND uptime_s < now_uptime_s - 86400));
   FOR id IN SELECT request_id FROM stage_requests WHERE checked_at_s < stage_cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED LOOP
     IF EXISTS (SELECT FROM stage_files WHERE request_id = id AND coalesce(file_id, 0) <> 0) THEN
@@ -77,5 +76,6 @@ BEGIN
     END IF;
     EXIT WHEN item_count >= row_limit;
   END LOOP;
+  PERFORM expire_aborted_uploads(retry_cutoff_s);
   RETURN make_item_count(item_count);
 END $$;

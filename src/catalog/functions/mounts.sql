@@ -54,7 +54,7 @@ BEGIN
               'capacity_bytes', capacity_bytes,
               'should_stop', should_stop OR is_disabled OR (kind = 'write' AND (is_repacking OR intact_length IS NOT NULL))
                              OR NOT (SELECT is_up FROM drives WHERE drive_id = mounts.drive_id))
-            FROM tapes WHERE tape_id = mounts.tape_id)
+            FROM tapes WHERE has_key(tape_id, mounts.tape_id))
     FROM mounts WHERE node_id = node));
 END $$;
 
@@ -67,11 +67,15 @@ CREATE FUNCTION lock_for_begin_mount(requests jsonb) RETURNS void LANGUAGE sql
 RETURN lock_mounts_and_tapes(select_ids(requests, '$[*].mount_id'));
 
 CREATE FUNCTION begin_mount(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE tape tapes;
+DECLARE
+  mount mounts;
+  tape described_tapes;
 BEGIN
-  UPDATE mounts SET has_begun = true WHERE mount_id = (request->>'mount_id')::bigint RETURNING tape_id INTO tape.tape_id;
+  UPDATE mounts SET has_begun = true WHERE has_key(mount_id, (request->>'mount_id')::bigint) RETURNING * INTO mount;
+  PERFORM lock_tapes(ARRAY[mount.tape_id]);
+  IF mount.kind IN ('write', 'erase') THEN PERFORM check_tape_agreement(ARRAY[mount.tape_id]); END IF;
+  SELECT * INTO tape FROM described_tapes WHERE has_key(tape_id, mount.tape_id);
   IF NOT FOUND THEN RETURN make_fenced_error('mount'); END IF;
-  SELECT * INTO tape FROM tapes WHERE tape_id = tape.tape_id FOR UPDATE;
   RETURN jsonb_build_object('tape', tape, 'last_file_id', tape.last_file_id);
 END $$;
 
@@ -117,7 +121,7 @@ DECLARE
   mount mounts;
   has_failed boolean := request->>'error' <> '';
 BEGIN
-  SELECT * INTO mount FROM mounts WHERE mount_id = (request->>'mount_id')::bigint FOR UPDATE;
+  SELECT * INTO mount FROM mounts WHERE has_key(mount_id, (request->>'mount_id')::bigint) FOR UPDATE;
   IF NOT FOUND THEN RETURN '{}'; END IF;
   PERFORM remove_mounts(ARRAY[mount.mount_id]);
   UPDATE tapes SET is_full = is_full OR ((request->'is_tape_full')::boolean AND NOT is_scratch),
@@ -130,7 +134,7 @@ BEGIN
                    failed_at_s = CASE WHEN has_failed THEN get_time() END,
                    failed_load_count = CASE WHEN mount.has_begun THEN 0 ELSE failed_load_count + has_failed::int END,
                    failed_drive_id = CASE WHEN has_failed THEN mount.drive_id END
-  WHERE tape_id = mount.tape_id AND mount.kind <> 'unload';
+  WHERE has_key(tape_id, mount.tape_id) AND mount.kind <> 'unload';
   IF mount.kind = 'read' THEN PERFORM invalidate_min_file_bytes(mount.tape_id); END IF;
   PERFORM store_drive_status(request->'status');
   IF (request->'is_tape_full')::boolean THEN PERFORM resume_salvage_sweeps(); END IF;
@@ -160,7 +164,7 @@ BEGIN
                    tail_since_s = coalesce(tail_since_s, get_time()),
                    oldest_delete_at_s = coalesce(oldest_delete_at_s, get_time()),
                    has_salvageable_data = has_salvageable_data OR request @> '{"has_salvageable_data": true}'
-  WHERE tape_id = (request->>'tape_id')::int AND generation = (request->>'generation')::bigint
+  WHERE has_key(tape_id, (request->>'tape_id')::int) AND generation = (request->>'generation')::bigint
         AND new_length < coalesce(intact_length, end_position);
   IF FOUND THEN PERFORM start_sweep((request->>'tape_id')::int); END IF;
   RETURN '{}';

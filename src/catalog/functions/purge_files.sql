@@ -1,16 +1,24 @@
 -- Destroys the files whose delete purge.sql has confirmed.
 
+-- Precondition: file_ids is sorted, and none is disputed.
 CREATE FUNCTION purge_files(file_ids bigint[], deleted_at_s float8) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE dead record;
 BEGIN
   PERFORM lock_files(file_ids);
-  DELETE FROM recall_jobs WHERE file_id = ANY (file_ids);
-  PERFORM fail_stage_files(file_ids, 'the file does not exist: it was deleted'), notify_replicas(file_ids);
-  DELETE FROM replicas WHERE file_id = ANY (file_ids);
-  WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids) RETURNING file_id, tape_id, detached_tape_id)
+  IF list_disputed_files(file_ids) <> '{}' THEN
+    RAISE serialization_failure USING MESSAGE = 'a file became disputed during its purge';
+  END IF;
+  DELETE FROM recall_jobs WHERE has_any_key(file_id, file_ids);
+  PERFORM fail_stage_files(file_ids, 'the file does not exist: it was deleted');
+  WITH removed AS (DELETE FROM replicas WHERE has_any_key(file_id, file_ids) RETURNING *)
+  INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
+  SELECT replica_id, file_id, node_id, true FROM removed;
+  WITH removed AS (DELETE FROM segments WHERE has_any_key(file_id, file_ids) RETURNING *)
   SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids,
-         array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO dead FROM removed;
-  DELETE FROM files WHERE file_id = ANY (file_ids);
+         array_agg(coalesce((SELECT size FROM files WHERE has_key(file_id, removed.file_id)), 0)) sizes
+  INTO dead FROM removed;
+  DELETE FROM files WHERE has_any_key(file_id, file_ids);
   PERFORM record_dead_segments(dead.tape_ids, dead.detached_tape_ids, dead.sizes, deleted_at_s);
-  DELETE FROM archive_jobs WHERE file_id = ANY (file_ids);
+  DELETE FROM archive_jobs WHERE has_any_key(file_id, file_ids);
+  PERFORM add_tombstones(file_ids);
 END $$;

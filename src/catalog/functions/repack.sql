@@ -10,7 +10,7 @@ DECLARE
   needs_replica boolean;
   detached record;
 BEGIN
-  IF tape.intact_length IS NULL OR tape.is_disabled THEN RETURN; END IF;
+  IF tape.intact_length IS NULL OR tape.is_disabled OR is_tape_disputed(tape.tape_id) THEN RETURN; END IF;
   IF tape.is_repacking AND EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND is_scratch AND NOT is_disabled) THEN
     RETURN;
   END IF;
@@ -37,15 +37,17 @@ DECLARE
   uptime_s float8 := get_uptime();
   sweep repack_cursors;
   tape tapes;
+  is_emptying boolean;
   page record;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   SELECT * INTO sweep FROM repack_cursors WHERE resume_at_uptime_s <= uptime_s ORDER BY sweep_count, start_position LIMIT 1;
   IF NOT FOUND THEN RETURN make_item_count(0); END IF;
-  SELECT * INTO tape FROM tapes WHERE tape_id = sweep.tape_id;
+  SELECT * INTO tape FROM tapes WHERE has_key(tape_id, sweep.tape_id);
+  is_emptying := tape.is_repacking AND NOT is_tape_disputed(tape.tape_id);
   SELECT count(*) row_count, array_agg(file_id) file_ids, max(position) last_position INTO page
   FROM (SELECT * FROM segments WHERE tape_id = sweep.tape_id AND position >= sweep.start_position
-                                     AND (tape.is_repacking OR is_damaged OR position + length > tape.intact_length)
+                                     AND (is_emptying OR is_damaged OR position + length > tape.intact_length)
         ORDER BY position LIMIT row_limit) listed;
   PERFORM reconcile_files(page.file_ids);
   PERFORM detach_lost_segments((SELECT tapes FROM tapes WHERE tape_id = sweep.tape_id), page.file_ids);
@@ -70,18 +72,19 @@ END $$;
 -- its last live segment, and lets it take writes again. The new generation fences reports and old disks of the longer tape.
 CREATE FUNCTION truncate_tape(tape tapes) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-  last_segment segments := (SELECT segments FROM segments WHERE tape_id = tape.tape_id ORDER BY position DESC LIMIT 1);
+  last_segment segments := get_last_segment(tape.tape_id);
   new_end_position bigint := last_segment.position + last_segment.length;
 BEGIN
-  IF new_end_position <= tape.intact_length IS NOT TRUE THEN RETURN false; END IF;
+  IF new_end_position <= tape.intact_length IS NOT TRUE OR NOT agrees_with_segments(tape) THEN RETURN false; END IF;
   -- The gaps between the live segments, less the label, bound the dead bytes that remain. The rest is now a tail.
   UPDATE tapes SET generation = generation + 1, truncated_lengths = truncated_lengths || new_end_position,
+                   past_end_positions = past_end_positions || end_position,
                    end_position = new_end_position, last_file_id = last_segment.file_id, intact_length = NULL,
                    has_salvageable_data = false, is_full = false, verified_at_s = 0, verify_position = 0,
                    tail_since_s = coalesce(tail_since_s, get_time()),
                    dead_bytes = least(dead_bytes, greatest(0, new_end_position - get_label_bytes()
                                                               - (SELECT sum(length) FROM segments WHERE tape_id = tape.tape_id)))
-  WHERE tape_id = tape.tape_id;
+  WHERE has_key(tape_id, tape.tape_id);
   RETURN true;
 END $$;
 
@@ -92,15 +95,23 @@ DECLARE
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   tape_ids := ARRAY(SELECT tape_id FROM tapes
-                    WHERE CASE WHEN live_file_count = 0 THEN is_repacking OR NOT is_scratch
-                               ELSE intact_length IS NOT NULL AND NOT is_repacking AND NOT is_disabled END
+                    WHERE is_repacking OR intact_length IS NOT NULL OR (live_file_count = 0 AND NOT is_scratch)
+                    UNION ALL SELECT tape_id FROM disputed_tapes WHERE source = '');
+  IF tape_ids = '{}' THEN RETURN make_item_count(0); END IF;
+  PERFORM check_tape_agreement(tape_ids);
+  tape_ids := ARRAY(SELECT tape_id FROM tapes
+                    WHERE has_any_key(tape_id, tape_ids)
+                          AND CASE WHEN live_file_count = 0 THEN is_repacking OR NOT is_scratch
+                                   ELSE intact_length IS NOT NULL AND NOT is_repacking AND NOT is_disabled END
                     FOR UPDATE SKIP LOCKED);
-  tape_ids := ARRAY(SELECT id FROM unnest(tape_ids) id WHERE (SELECT true FROM mounts WHERE tape_id = id) IS NULL);
+  tape_ids := ARRAY(SELECT id FROM unnest(tape_ids) id
+                    WHERE (SELECT true FROM mounts WHERE tape_id = id) IS NULL AND NOT is_tape_disputed(id));
   -- The dead bytes and their age stay until the relabel is recorded.
-  UPDATE tapes SET generation = generation + 1, truncated_lengths = '{}', end_position = 0, last_file_id = NULL, is_scratch = true,
-                   is_full = false, is_repacking = false, intact_length = NULL, has_salvageable_data = false, verify_position = 0
-  WHERE tape_id = ANY (tape_ids) AND (SELECT true FROM segments WHERE tape_id = tapes.tape_id LIMIT 1) IS NULL;
+  UPDATE tapes SET generation = generation + 1, past_end_positions = past_end_positions || end_position,
+                   truncated_lengths = '{}', end_position = 0, last_file_id = NULL, is_scratch = true, is_full = false,
+                   is_repacking = false, intact_length = NULL, has_salvageable_data = false, verify_position = 0
+  WHERE has_any_key(tape_id, tape_ids) AND live_file_count = 0 AND agrees_with_segments(tapes);
   GET DIAGNOSTICS reclaimed_count = ROW_COUNT;
   RETURN make_item_count(reclaimed_count + (SELECT count(*) FILTER (WHERE truncate_tape(tapes)) FROM tapes
-                                            WHERE tape_id = ANY (tape_ids) AND intact_length IS NOT NULL));
+                                            WHERE has_any_key(tape_id, tape_ids) AND intact_length IS NOT NULL));
 END $$;

@@ -17,55 +17,79 @@ DECLARE
 BEGIN
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   DELETE FROM replica_notices WHERE node_id = node AND notice_id = ANY (confirmed_ids);
+  -- Most polls find nothing, and the next statement is expensive to start.
+  IF NOT EXISTS (SELECT FROM replica_notices WHERE node_id = node) THEN RETURN '[]'; END IF;
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('notice_id', notice_id, 'replica_id', replica_id, 'file_id', file_id, 'state', state,
                               'needs_copy', state IN ('ingest', 'repack') AND needs_copy(file_id, node))
     FROM (SELECT * FROM replica_notices WHERE node_id = node AND notice_id NOT IN (SELECT unnest(deferred_ids))
-          ORDER BY notice_id LIMIT (request->>'limit')::int) notices, select_replica_state(file_id, replica_id)));
+          ORDER BY notice_id LIMIT (request->>'limit')::int) notices,
+         select_replica_state(file_id, replica_id, is_unlink_order)));
 END $$;
 
-CREATE FUNCTION get_replica_states(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+-- ordered_ids are the replicas that this transaction has ordered unlinked.
+CREATE FUNCTION get_replica_states(request jsonb, ordered_ids bigint[] DEFAULT '{}') RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN to_jsonb(ARRAY(SELECT (SELECT state FROM select_replica_state(file_id, replica_id))
+  RETURN to_jsonb(ARRAY(SELECT CASE WHEN replica_id IN (SELECT unnest(ordered_ids)) THEN 'removed'
+                                    ELSE (SELECT state FROM select_replica_state(file_id, replica_id)) END
                         FROM jsonb_to_recordset(request->'replicas') listed (file_id bigint, replica_id bigint)));
 END $$;
 
--- R7: records the unrecorded replicas of live files that have no other readable copy, as on a disk that returns after
--- its node has run with an empty one.
-CREATE FUNCTION adopt_last_replicas(node int, file_ids bigint[], replica_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE id bigint;
+-- The replicas of the request that have no row.
+CREATE FUNCTION select_unrecorded_replicas(request jsonb) RETURNS TABLE (file_id bigint, replica_id bigint)
+LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT * FROM jsonb_to_recordset(request->'replicas') listed (file_id bigint, replica_id bigint)
+  WHERE (SELECT count(*) = 0 FROM replicas WHERE file_id = listed.file_id AND replica_id + 0 = listed.replica_id)
+  OFFSET 0;
+END;
+
+-- Precondition: the files are locked. Explains the unrecorded replicas of existing files, which an old disk, a crash
+-- before a publish or a damaged page leaves. One whose file could be evicted gets the order to unlink it, and its id is
+-- returned. Any other may be the last copy, and is recorded (R7, R10).
+CREATE FUNCTION resolve_unrecorded_replicas(node int, request jsonb) RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE ids record;
 BEGIN
-  FOREACH id IN ARRAY lock_files(ARRAY(SELECT unnest(file_ids)
-                                       EXCEPT SELECT file_id FROM replicas WHERE file_id = ANY (file_ids) AND node_id + 0 = node)) LOOP
-    CONTINUE WHEN get_path(id) IS NULL OR (SELECT healthy_copy_count > 0 FROM file_states WHERE file_id = id)
-                  OR EXISTS (SELECT FROM replicas WHERE file_id = id AND (node_id = node OR is_node_available(node_id)));
-    INSERT INTO replicas (file_id, replica_id, node_id) VALUES (id, replica_ids[array_position(file_ids, id)], node);
-    PERFORM reconcile_locked_files(ARRAY[id]);
-  END LOOP;
+  WITH unrecorded AS MATERIALIZED (
+    SELECT *, (SELECT is_safe_on_tape FROM file_safety WHERE has_key(file_id, listed.file_id))
+    FROM select_unrecorded_replicas(request) listed
+  ), ordered AS (
+    INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
+    SELECT replica_id, file_id, node, true FROM unrecorded WHERE is_safe_on_tape RETURNING replica_id
+  ), adopted AS (
+    INSERT INTO replicas (file_id, replica_id, node_id)
+    SELECT file_id, replica_id, node FROM unrecorded WHERE NOT is_safe_on_tape AND NOT is_file_disputed(file_id)
+    ON CONFLICT DO NOTHING RETURNING file_id)
+  SELECT ARRAY(TABLE ordered) ordered_replicas, ARRAY(TABLE adopted) adopted_files INTO ids;
+  PERFORM reconcile_locked_files(ids.adopted_files);
+  RETURN ids.ordered_replicas;
 END $$;
 
 CREATE FUNCTION resolve_replicas(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   node int := lock_incarnation(request);
-  file_ids bigint[] := select_ids(request, '$.replicas[*].file_id');
+  ordered_ids bigint[];
 BEGIN
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   IF (request->'aborts_uploads')::boolean THEN
-    PERFORM abort_uploads(file_ids);
-    PERFORM adopt_last_replicas(node, file_ids, select_ids(request, '$.replicas[*].replica_id'));
+    PERFORM abort_uploads(select_ids(request, '$.replicas[*].file_id'));
+    IF lock_files(ARRAY(SELECT file_id FROM select_unrecorded_replicas(request))) <> '{}' THEN
+      ordered_ids := resolve_unrecorded_replicas(node, request);
+    END IF;
   END IF;
-  RETURN get_replica_states(request);
+  RETURN get_replica_states(request, ordered_ids);
 END $$;
 
-CREATE FUNCTION list_replicas(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION list_replicas(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
 DECLARE
   node int := request->>'node_id';
   after_id bigint := coalesce((request->>'after_replica_id')::bigint, 0);
 BEGIN
   RETURN to_jsonb(ARRAY(
-    SELECT (SELECT jsonb_build_object('replica_id', replica_id, 'file_id', file_id, 'size', size, 'adler32', adler32)
-            FROM files WHERE file_id = replicas.file_id)
-    FROM replicas WHERE node_id = node AND replica_id > after_id ORDER BY replica_id LIMIT (request->>'limit')::int));
+    SELECT jsonb_build_object('replica_id', replica_id, 'file_id', file_id, 'size', size, 'adler32', adler32)
+    FROM replicas, LATERAL (SELECT size, adler32 FROM files WHERE has_key(file_id, replicas.file_id) OFFSET 0) file
+    WHERE has_key(node_id, node) AND replica_id > after_id ORDER BY replica_id LIMIT (request->>'limit')::int));
 END $$;
 
 CREATE FUNCTION report_lost_replicas(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -102,7 +126,8 @@ BEGIN
   PERFORM lock_files(select_ids(requests, '$[*].file_id'));
   WITH offers AS (
     SELECT offer.*, path IS NOT NULL is_live,
-           (SELECT (size, adler32) <> (offer.size, offer.adler32) FROM files WHERE file_id = offer.file_id) IS NOT TRUE is_valid
+           (SELECT (size, adler32) <> (offer.size, offer.adler32) FROM files
+            WHERE has_key(file_id, offer.file_id)) IS NOT TRUE is_valid
     FROM ROWS FROM (jsonb_to_recordset(requests) AS (file_id bigint, replica_id bigint, size bigint, adler32 bigint))
          WITH ORDINALITY offer, select_path(offer.file_id)
   ), added AS (
@@ -113,8 +138,10 @@ BEGIN
     WHERE is_valid AND is_live AND (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND node_id + 0 = node)
     RETURNING replica_id
   ), notices AS (
-    INSERT INTO replica_notices (replica_id, file_id, node_id)
-    SELECT replica_id, file_id, node FROM offers WHERE is_valid AND replica_id NOT IN (TABLE added)
+    INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
+    SELECT replica_id, file_id, node,
+           (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND replica_id + 0 = offers.replica_id)
+    FROM offers WHERE is_valid AND replica_id NOT IN (TABLE added)
   )
   SELECT array_agg(file_id) FILTER (WHERE is_valid AND is_live) live_ids,
          array_agg(file_id) FILTER (WHERE is_valid AND NOT is_live) deleted_ids,
@@ -131,14 +158,23 @@ DECLARE
   node int := lock_incarnation(request);
   file_ids bigint[] := select_ids(request, '$.replicas[*].file_id');
   replica_ids bigint[] := select_ids(request, '$.replicas[*].replica_id');
+  ordered_ids bigint[];
   repack_ids bigint[];
 BEGIN
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM lock_files(file_ids);
-  DELETE FROM replicas
-  WHERE file_id = ANY (file_ids) AND node_id + 0 = node AND replica_id + 0 = ANY (replica_ids)
-        AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested', 'repack_queued');
-  INSERT INTO replica_notices (replica_id, file_id, node_id) SELECT *, node FROM unnest(replica_ids, file_ids);
+  ordered_ids := resolve_unrecorded_replicas(node, request);  -- Those of a repeated call.
+  WITH evicted AS (
+    DELETE FROM replicas
+    WHERE file_id = ANY (file_ids) AND node_id + 0 = node AND replica_id + 0 = ANY (replica_ids)
+          AND (SELECT state FROM select_replica_state(file_id, replica_id))
+              IN ('cached', 'spare', 'eviction_requested', 'repack_queued')
+    RETURNING replica_id
+  ), notices AS (
+    INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
+    SELECT *, node, replica_id IN (TABLE evicted) FROM unnest(replica_ids, file_ids) listed (replica_id, file_id)
+    WHERE replica_id <> ALL (ordered_ids))
+  SELECT ordered_ids || ARRAY(TABLE evicted) INTO ordered_ids;
   -- A repack, or a request that waited for pin budget, may now need a recall. Its publish queues the archive jobs again.
   repack_ids := ARRAY(SELECT file_id FROM archive_jobs WHERE file_id = ANY (file_ids)
                       AND (SELECT is_archived AND is_on_disk IS NOT TRUE FROM file_states WHERE file_id = archive_jobs.file_id));
@@ -148,5 +184,5 @@ BEGIN
   INSERT INTO replica_notices (replica_id, file_id, node_id)
   SELECT replica_id, file_id, node_id FROM replicas WHERE file_id = ANY (file_ids) AND node_id <> node
   AND replica_id + 0 > replica_ids[array_position(file_ids, file_id)];
-  RETURN get_replica_states(request);
+  RETURN get_replica_states(request, ordered_ids);
 END $$;

@@ -54,7 +54,7 @@ BEGIN
     PERFORM abort_uploads(ARRAY[id]);
     RETURN;
   END IF;
-  IF coalesce((SELECT is_aborted FROM uploads WHERE file_id = id FOR UPDATE), size > 0) THEN
+  IF coalesce((SELECT is_aborted FROM uploads WHERE has_key(file_id, id) FOR UPDATE), size > 0) THEN
     outcome := make_fenced_error('upload');
     RETURN;
   END IF;
@@ -85,7 +85,7 @@ BEGIN
          array_agg((file).file_id) FILTER (WHERE (file).size > 0)
   INTO responses, new_files, file_ids FROM jsonb_array_elements(requests) request, link_upload(request);
   INSERT INTO files SELECT * FROM unnest(new_files);
-  WITH consumed AS (DELETE FROM uploads WHERE file_id = ANY (file_ids) RETURNING *)
+  WITH consumed AS (DELETE FROM uploads WHERE has_any_key(file_id, file_ids) RETURNING *)
   INSERT INTO replicas (file_id, replica_id, node_id) SELECT file_id, unnest(replica_ids), unnest(node_ids) FROM consumed;
   PERFORM queue_archive_jobs(file_ids);
   -- The repair of a node that expired before an upload began has not seen its replicas.
@@ -93,12 +93,43 @@ BEGIN
   RETURN responses;
 END $$;
 
-CREATE FUNCTION abort_uploads(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+-- True if pg_commit_ts records the transaction as committed, and pg_xact as aborted.
+CREATE FUNCTION is_commit_hidden(transaction_id xid) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE current_id xid8 := pg_current_xact_id();
 BEGIN
-  PERFORM FROM uploads WHERE file_id = ANY (file_ids) ORDER BY file_id FOR UPDATE;
+  IF transaction_id = 0 OR NOT current_setting('track_commit_timestamp')::boolean THEN RETURN false; END IF;
+  IF pg_xact_commit_timestamp(transaction_id) IS NULL THEN RETURN false; END IF;
+  RETURN pg_xact_status((current_id::text::bigint + age(current_id::xid) - age(transaction_id))::text::xid8)
+         IS NOT DISTINCT FROM 'aborted';
+END $$;
+
+-- R10: an upload's row does not prove that it is uncommitted. A stale page brings the row back while the file exists. A
+-- cleared bit in pg_xact also hides every row of the commit, which is then still the xmax of the upload's row, until
+-- that row is locked. Such an upload is dropped with no order, so its replicas are kept.
+CREATE FUNCTION abort_uploads(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE ids record;
+BEGIN
+  SELECT array_agg(file_id ORDER BY file_id) pending,
+         array_agg(file_id) FILTER (WHERE is_commit_hidden(xmax)
+                                    OR (SELECT count(*) > 0 FROM files WHERE file_id = uploads.file_id)) committed
+  INTO ids FROM uploads WHERE has_any_key(file_id, file_ids) AND NOT is_aborted;
+  IF ids.pending IS NULL THEN RETURN; END IF;
+  PERFORM FROM uploads WHERE file_id = ANY (ids.pending) ORDER BY file_id FOR UPDATE;
+  DELETE FROM uploads WHERE has_any_key(file_id, ids.committed);
   WITH aborted AS (UPDATE uploads SET is_aborted = true, uptime_s = get_uptime()
-                   WHERE file_id = ANY (file_ids) AND NOT is_aborted RETURNING *)
-  INSERT INTO replica_notices (replica_id, file_id, node_id) SELECT unnest(replica_ids), file_id, unnest(node_ids) FROM aborted;
+                   WHERE has_any_key(file_id, ids.pending) AND NOT is_aborted RETURNING *)
+  INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
+  SELECT unnest(replica_ids), file_id, unnest(node_ids), true FROM aborted;
+END $$;
+
+-- Replaces the rows of the uploads that were aborted before cutoff_uptime_s with tombstones. A row without replicas
+-- comes from abort_upload alone, which can follow a commit.
+CREATE FUNCTION expire_aborted_uploads(cutoff_uptime_s float8) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE file_ids bigint[];
+BEGIN
+  WITH expired AS (DELETE FROM uploads WHERE is_aborted AND uptime_s < cutoff_uptime_s RETURNING *)
+  SELECT array_agg(file_id) INTO file_ids FROM expired WHERE replica_ids <> '{}';
+  IF file_ids IS NOT NULL THEN PERFORM add_tombstones(file_ids); END IF;
 END $$;
 
 CREATE FUNCTION abort_upload(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$

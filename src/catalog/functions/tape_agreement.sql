@@ -1,0 +1,29 @@
+-- R10: a tape is overwritten, truncated or reused only while its row agrees with its segments. The drive then compares
+-- the row with the cartridge memory, which also shows a transaction that has vanished from both tables.
+
+CREATE FUNCTION get_last_segment(id int) RETURNS segments LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
+BEGIN
+  RETURN (SELECT segments FROM segments WHERE has_key(tape_id, id) ORDER BY position DESC LIMIT 1);
+END $$;
+
+CREATE FUNCTION agrees_with_segments(tape tapes) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE last_end_position bigint := (SELECT position + length FROM get_last_segment(tape.tape_id));
+BEGIN
+  IF last_end_position IS NULL THEN RETURN tape.live_file_count = 0; END IF;
+  IF last_end_position > tape.end_position THEN RETURN false; END IF;
+  -- A truncation discards all that follows the last segment, so none may be missing.
+  IF last_end_position <= tape.intact_length AND NOT tape.is_repacking THEN
+    RETURN tape.live_file_count = (SELECT count(DISTINCT file_id) FROM segments WHERE has_key(tape_id, tape.tape_id));
+  END IF;
+  RETURN tape.live_file_count > 0;
+END $$;
+
+-- Disputes the tapes whose rows disagree with their segments, and ends such a dispute of the others.
+CREATE FUNCTION check_tape_agreement(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  disagreeing_ids int[] := ARRAY(SELECT tape_id FROM tapes
+                                 WHERE tape_id = ANY (tape_ids) AND NOT agrees_with_segments(tapes));
+BEGIN
+  DELETE FROM disputed_tapes WHERE source = '' AND tape_id + 0 = ANY (tape_ids) AND tape_id <> ALL (disagreeing_ids);
+  INSERT INTO disputed_tapes SELECT unnest(disagreeing_ids), 0, '' ON CONFLICT DO NOTHING;
+END $$;
