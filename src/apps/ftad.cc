@@ -9,6 +9,7 @@
 #include "admin/admin_api.h"
 #include "buffer/buffer_node.h"
 #include "common/fault_point.h"
+#include "disk/attachment.h"
 #include "gateway/gateway.h"
 #include "node/logging.h"
 #include "node/node.h"
@@ -65,7 +66,7 @@ Status run_role(node::Node& node) {
 Status run_node(const std::string& config_file, const std::string& node_name) {
   FTA_TRY(node::configure_logging(node_name, "info"));
   FTA_TRY(configure_process());
-  const ClusterConfig config = FTA_TRY(load_cluster_config(config_file));
+  ClusterConfig config = FTA_TRY(load_cluster_config(config_file));
   FTA_TRY(node::configure_logging(node_name, config.settings.log_level));
   const auto node_config = std::ranges::find(config.nodes, node_name, &NodeConfig::name);
   if (node_config == config.nodes.end() || node_config->role == Role::catalog || node_config->role == Role::backup) {
@@ -73,6 +74,7 @@ Status run_node(const std::string& config_file, const std::string& node_name) {
                       node_name);
   }
   set_fault_directory(std::filesystem::path(node_config->data_directory) / "faults");
+  const std::jthread disk_monitor = FTA_TRY(disk::attach_disk(config_file, config, *node_config));
   const auto node = FTA_TRY(node::Node::join(config, *node_config));
   return run_role(*node);
 }

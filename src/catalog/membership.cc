@@ -14,43 +14,38 @@
 namespace fta::catalog {
 namespace {
 
-constexpr int kNodeStateVersion = 1;
+constexpr const char* kNodeStateFile = "node.json";
 constexpr double kLookUpTimeoutS = 2;
 
-// The content of node.json.
-struct NodeState {
-  int format_version = kNodeStateVersion;
-  std::string cluster_id;
-  std::string node_name;
-  CatalogPosition position;
-  Incarnation incarnation;  // Read by `fta cluster clear-halt`.
-  FTA_FIELDS(NodeState, format_version, cluster_id, node_name, position, incarnation)
-};
+Result<CatalogPosition> read_position(const ClusterConfig& config, const NodeConfig& node) {
+  const Result<NodeState> result = read_node_state(node.data_directory);
+  if (!result && result.error().code == ErrorCode::not_found) return CatalogPosition{};
+  const NodeState state = FTA_TRY(result);
+  if (state.cluster_id != config.cluster_id || state.node_name != node.name) {
+    exit_with_alarm({ErrorCode::halted, fmt::format("{} belongs to node {} of cluster {}", node.data_directory,
+                                                    state.node_name, state.cluster_id)});
+  }
+  return state.position;
+}
 
-[[noreturn]] void exit_with_alarm(const Error& error) {
+}  // namespace
+
+void exit_with_alarm(const Error& error) {
   spdlog::critical("ALARM: this node stops and leaves its data untouched: {}", error.message);
   spdlog::default_logger()->flush();
   std::_Exit(Membership::kHaltExitStatus);
 }
 
-Result<CatalogPosition> read_position(const std::filesystem::path& path, const ClusterConfig& config,
-                                      const NodeConfig& node) {
-  const Result<std::string> text = read_file(path);
-  if (!text && text.error().code == ErrorCode::not_found) return CatalogPosition{};
-  const Result<NodeState> state = text.and_then(parse_json<NodeState>);
+Result<NodeState> read_node_state(const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = data_directory / kNodeStateFile;
+  Result<NodeState> state = read_file(path).and_then(parse_json<NodeState>);
   if (!state) return make_error(state.error().code, "{}: {}", path.native(), state.error().message);
-  if (state->format_version != kNodeStateVersion) {
+  if (state->format_version != NodeState::kFormatVersion) {
     return make_error(ErrorCode::invalid_argument, "{} has the unknown format_version {}", path.native(),
                       state->format_version);
   }
-  if (state->cluster_id != config.cluster_id || state->node_name != node.name) {
-    exit_with_alarm({ErrorCode::halted, fmt::format("{} belongs to node {} of cluster {}", path.native(),
-                                                    state->node_name, state->cluster_id)});
-  }
-  return state->position;
+  return state;
 }
-
-}  // namespace
 
 const NodeInfo* find_node(const NodeList& list, NodeId node_id) {
   const auto found = std::ranges::find(list.nodes, node_id, &NodeInfo::node_id);
@@ -67,8 +62,8 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   }
   self->cluster_id_ = config.cluster_id;
   self->node_name_ = node.name;
-  self->state_path_ = directory / "node.json";
-  const CatalogPosition position = FTA_TRY(read_position(self->state_path_, config, node));
+  self->state_path_ = directory / kNodeStateFile;
+  const CatalogPosition position = FTA_TRY(read_position(config, node));
   self->catalog_ = std::make_unique<Catalog>(
       config, CatalogOptions{node.name, position, exit_with_alarm, true, SchemaUpdate::replace});
 
@@ -102,7 +97,7 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
 }
 
 Status Membership::check_catalog(const ClusterConfig& config, const NodeConfig& node, double timeout_s) {
-  const auto position = FTA_TRY(read_position(std::filesystem::path(node.data_directory) / "node.json", config, node));
+  const auto position = FTA_TRY(read_position(config, node));
   Catalog catalog(config, {node.name, position, exit_with_alarm, false, SchemaUpdate::create});
   FTA_TRY(catalog.call(ListNodes{}, timeout_s));
   return {};

@@ -12,6 +12,23 @@
 
 namespace fta::catalog {
 
+// The content of node.json.
+struct NodeState {
+  static constexpr int kFormatVersion = 1;
+  int format_version = kFormatVersion;
+  std::string cluster_id;
+  std::string node_name;
+  CatalogPosition position;
+  Incarnation incarnation;  // Read by `fta cluster clear-halt`.
+  FTA_FIELDS(NodeState, format_version, cluster_id, node_name, position, incarnation)
+};
+
+// Fails with `not_found` if no node has joined from `data_directory`.
+Result<NodeState> read_node_state(const std::filesystem::path& data_directory);
+
+// Logs `error`, and terminates the process with Membership::kHaltExitStatus.
+[[noreturn]] void exit_with_alarm(const Error& error);
+
 // Returns null if `list` lacks the node.
 const NodeInfo* find_node(const NodeList& list, NodeId node_id);
 

@@ -10,6 +10,7 @@
 #include "cluster/postgresql.h"
 #include "cluster/process.h"
 #include "common/clock.h"
+#include "disk/attachment.h"
 #include "node/logging.h"
 
 namespace fta::cluster {
@@ -148,16 +149,19 @@ class BackupNode {
 }  // namespace
 
 Status run_backup_node(const fs::path& config_path, const std::string& name) {
-  const ClusterConfig config = FTA_TRY(load_cluster_config(config_path));
+  ClusterConfig config = FTA_TRY(load_cluster_config(config_path));
   FTA_TRY(node::configure_logging(name, config.settings.log_level));
-  const Members members(config, FTA_TRY(read_secrets(config.secrets_directory)));
-  const auto node = std::ranges::find(members.get_backup_nodes(), name, &NodeConfig::name);
-  if (node == members.get_backup_nodes().end())
+  const auto node = std::ranges::find(config.nodes, name, &NodeConfig::name);
+  if (node == config.nodes.end() || node->role != Role::backup) {
     return make_error(ErrorCode::not_found, "no backup node is named {}", name);
+  }
+  FTA_TRY(kill_processes({get_own_tag()}));  // Those from before a restart by the disk's monitor.
+  const std::jthread disk_monitor =
+      FTA_TRY(disk::attach_disk(config_path, config, *node, {"cluster", "run-backup-node"}));
+  const Members members(config, FTA_TRY(read_secrets(config.secrets_directory)));
   ::umask(077);
   ::signal(SIGPIPE, SIG_IGN);
   ::setenv("PGPASSWORD", members.get_secrets().superuser_password.c_str(), 1);
-  get_own_tag();
 
   // As a member, the node appears in `fta status`, and records the catalog position for check_catalog. Joining waits
   // for a backup, so it needs its own thread.

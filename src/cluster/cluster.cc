@@ -67,7 +67,8 @@ Result<ClusterStatus> get_cluster_status(const std::filesystem::path& directory)
   for (NodeStatus& node : host.get_status().nodes) {
     const auto state = states.find(node.name);
     node.is_leader = state == states.end() ? node.pid != 0 && node.name == scheduler_name : state->second.is_primary;
-    node.detail = state == states.end() ? "" : describe_member(state->second);
+    node.detail = node.pid == 0 ? "" : host.read_disk_alarm(node.name);
+    if (state != states.end()) node.detail = describe_member(state->second);
   }
   return host.get_status();
 }

@@ -31,7 +31,7 @@ struct NodeStatus {
   bool is_paused = false;
   std::string url;  // Of ftad, or of a catalog member's Patroni.
   std::string log_path;
-  std::string detail;  // What a catalog member is doing or waiting for.
+  std::string detail;  // What a catalog member is doing or waiting for, or the alarm of a node without its disk.
   FTA_FIELDS(NodeStatus, name, role, pid, data_directory, is_leader, is_paused, url, log_path, detail)
 };
 
@@ -66,6 +66,9 @@ Status kill_node(const std::filesystem::path& directory, const std::string& name
 Status start_node(const std::filesystem::path& directory, const std::string& name);
 Status pause_node(const std::filesystem::path& directory, const std::string& name);
 Status resume_node(const std::filesystem::path& directory, const std::string& name);
+
+// Accepts the directory that is now at the path of the library or node `name` as its disk; see docs/disks.md.
+Status replace_disk(const std::filesystem::path& directory, const std::string& name);
 
 // Lets a catalog member lead although members that may hold newer commits are absent.
 Status force_promotion(const std::filesystem::path& directory, const std::string& name);

@@ -99,6 +99,11 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
         ->required();
   }
 
+  add_directory_option(
+      add_command("replace-disk", "Accept a new disk; the data that it lacks counts as lost",
+                  [](Arguments& options) { return replace_disk(options.directory, options.node_name); }))
+      ->add_option("NAME", arguments->node_name, "A library, buffer node or backup node of this machine")
+      ->required();
   add_command("create-secrets", "Create the secrets that the machines of an inventory share",
               [](Arguments& options) { return create_secrets(options.directory); })
       ->add_option("DIRECTORY", arguments->directory, "The inventory's secrets_directory")

@@ -6,6 +6,7 @@
 #include "cluster/host.h"
 #include "cluster/postgresql.h"
 #include "common/random.h"
+#include "disk/admission.h"
 #include "tape/cartridge_files.h"
 
 namespace fta::cluster {
@@ -47,6 +48,8 @@ class Acceptance {
       : host_(host), connection_(connection), is_dry_run_(is_dry_run) {}
 
   Status quarantine_unrecorded_data() {
+    // The data of an unmounted disk would escape the quarantine, and another owner's must not be changed.
+    for (const disk::Disk& disk : host_.list_disks()) FTA_TRY(disk::check_disk_presence(disk));
     int64_t seen_incarnation = 0;
     for (const NodeStatus& node : host_.get_status().nodes) {
       if (node.role == Role::buffer) FTA_TRY(quarantine_replicas(node));
@@ -107,6 +110,7 @@ class Acceptance {
   }
 
   Status quarantine_tapes(const fs::path& library) {
+    if (!fs::exists(library)) return {};  // It has never been started.
     for (const fs::path& path : std::vector(fs::directory_iterator(library), {})) {
       if (path.extension() != ".tape" || fs::file_size(path) == 0) continue;
       const std::string row =

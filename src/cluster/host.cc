@@ -9,6 +9,7 @@
 #include "cluster/topology.h"
 #include "common/clock.h"
 #include "common/json.h"
+#include "disk/attachment.h"
 
 namespace fta::cluster {
 namespace {
@@ -65,7 +66,6 @@ Result<Host> Host::create(const std::filesystem::path& directory, const ClusterC
   for (const LibraryConfig& library : config.libraries) {
     if (std::count(local_library_names.begin(), local_library_names.end(), library.name) == 0) continue;
     status.library_directories.push_back(library.directory);
-    FTA_TRY(create_synced_directories(library.directory));
   }
   FTA_TRY(create_synced_directories(directory / "logs"));
   FTA_TRY(save_cluster_config(directory / kConfigFile, config));
@@ -89,6 +89,24 @@ Result<NodeStatus*> Host::find_node(const std::string& name) {
 }
 
 ProcessTag Host::get_tag(const NodeStatus& node) const { return make_process_tag((directory_ / node.name).native()); }
+
+std::vector<disk::Disk> Host::list_disks() const {
+  std::vector<disk::Disk> disks;
+  for (const NodeConfig& node : config_.nodes) {
+    if (std::ranges::count(status_.nodes, node.name, &NodeStatus::name) == 0) continue;
+    const std::optional<disk::Disk> disk = disk::find_disk(config_, node, directory_);
+    if (disk && std::ranges::count(disks, disk->owner, &disk::Disk::owner) == 0) disks.push_back(*disk);
+  }
+  return disks;
+}
+
+std::string Host::read_disk_alarm(const std::string& node_name) const {
+  return read_file(disk::get_alarm_path(directory_, node_name)).value_or("");
+}
+
+Status Host::clear_disk_alarm(const std::string& node_name) const {
+  return remove_file(disk::get_alarm_path(directory_, node_name));
+}
 
 void Host::scan_processes() {
   for (NodeStatus& node : status_.nodes) {
@@ -121,7 +139,7 @@ Status Host::start_node(NodeStatus& node, const std::vector<int>& inherited_desc
   if (node.role == Role::catalog) arguments.insert(arguments.end(), {"cluster", "run-catalog-member"});
   if (node.role == Role::backup) arguments.insert(arguments.end(), {"cluster", "run-backup-node"});
   arguments.insert(arguments.end(), {"--config", directory_ / kConfigFile, "--node", node.name});
-  FTA_TRY(create_synced_directories(node.data_directory));
+  FTA_TRY(clear_disk_alarm(node.name));
   node.pid = FTA_TRY(start_daemon({arguments, node.log_path, get_tag(node), inherited_descriptors}));
   return {};
 }

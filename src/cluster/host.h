@@ -4,6 +4,7 @@
 #include "cluster/cluster.h"
 #include "cluster/process.h"
 #include "common/file.h"
+#include "disk/disk.h"
 
 namespace fta::cluster {
 
@@ -14,7 +15,7 @@ class Host {
 
   // Reads an existing cluster directory.
   static Result<Host> open(const std::filesystem::path& directory);
-  // Writes the configuration, and creates the directories of the nodes in `node_names`.
+  // Writes the configuration and the status of the nodes in `node_names`.
   static Result<Host> create(const std::filesystem::path& directory, const ClusterConfig& config,
                              const std::vector<std::string>& node_names);
   // Waits until no other command changes the cluster in `directory`. The lock lasts until the file closes.
@@ -24,6 +25,13 @@ class Host {
   ClusterStatus& get_status() { return status_; }
   Result<NodeStatus*> find_node(const std::string& name);
   ProcessTag get_tag(const NodeStatus& node) const;
+
+  // Returns the disks of this machine's libraries, buffer nodes and backup nodes.
+  std::vector<disk::Disk> list_disks() const;
+  // Returns "" unless the node waits for its disk, or did when it stopped.
+  std::string read_disk_alarm(const std::string& node_name) const;
+  // A node that still waits raises the alarm again, after its next check of the disk.
+  Status clear_disk_alarm(const std::string& node_name) const;
 
   // Updates each node's pid and is_paused.
   void scan_processes();

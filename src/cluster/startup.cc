@@ -19,6 +19,7 @@ constexpr double kPollIntervalS = 0.05;
 constexpr double kEarlyFailureWindowS = 1;
 constexpr double kCatchUpTimeoutS = 15;  // For the last standby without --wait, once writes succeed without it.
 constexpr int kMaxMemberFailureCount = 5;
+constexpr size_t kReplicaCount = 2;  // Of a write.
 constexpr int64_t kLogExcerptBytes = 2000;
 
 Status apply_overrides(Settings& settings, const UpOptions& options) {
@@ -121,6 +122,7 @@ class Startup {
 
   Status start_cluster_nodes(const UpOptions& options) {
     FTA_TRY(host_.kill_orphan_processes());
+    for (const NodeStatus& node : host_.get_status().nodes) FTA_TRY(host_.clear_disk_alarm(node.name));
     FTA_TRY(start_nodes(true));
     const bool waits = options.inventory_file.empty() || options.waits_for_other_hosts;
     if (waits) FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_catalog(false); }));
@@ -131,7 +133,7 @@ class Startup {
     }
     for (const NodeConfig& node : host_.get_config().nodes) {
       if (node.role == Role::catalog || node.role == Role::backup || options.is_catalog_only) continue;
-      FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_health(node); }));
+      FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_node(node, options); }));
     }
     if (options.waits_for_other_hosts) {
       return wait_for(host_.get_config().settings.start_timeout_s, [&] {
@@ -218,6 +220,31 @@ class Startup {
       }
     }
     return {};
+  }
+
+  // Only --wait needs a node that waits for its disk, as long as a write can succeed without it.
+  Status check_node(const NodeConfig& node, const UpOptions& options) const {
+    Status health = check_health(node);
+    if (health) return health;
+    const std::string alarm = host_.read_disk_alarm(node.name);
+    if (!options.waits_for_other_hosts) {
+      FTA_TRY(check_disk_count(Role::buffer, kReplicaCount));
+      if (host_.get_config().settings.backup_is_synchronous) FTA_TRY(check_disk_count(Role::backup, 1));
+    }
+    if (alarm.empty()) return health;
+    return options.waits_for_other_hosts ? make_error(ErrorCode::unavailable, "{}: {}", node.name, alarm) : Status();
+  }
+
+  Status check_disk_count(Role role, size_t required_count) const {
+    const std::vector<NodeConfig> nodes = select_nodes(host_.get_config().nodes, role);
+    std::vector<std::string> alarms;
+    for (const NodeConfig& node : nodes) {
+      const std::string alarm = host_.read_disk_alarm(node.name);
+      if (!alarm.empty()) alarms.push_back(fmt::format("{}: {}", node.name, alarm));
+    }
+    if (alarms.empty() || nodes.size() - alarms.size() >= required_count) return {};
+    return make_error(ErrorCode::precondition_failed, "a write needs {} of the {} nodes\n{}", required_count,
+                      get_name(role), fmt::join(alarms, "\n"));
   }
 
   Status check_health(const NodeConfig& node) const {

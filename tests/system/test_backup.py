@@ -106,6 +106,7 @@ def test_first_base_backup_moves_from_a_paused_primary_to_the_next(cluster):
     backup_directory = cluster.get_data_directory("backup-0")
     cluster.kill("backup-0")
     shutil.rmtree(backup_directory)
+    cluster.run_fta("cluster", "replace-disk", "backup-0")
     primary = cluster.wait_for_leader("catalog")
     signal_processes(cluster, [primary], "checkpointer", signal.SIGSTOP)  # A base backup starts with a checkpoint.
     cluster.start("backup-0")

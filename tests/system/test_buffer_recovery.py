@@ -58,6 +58,8 @@ def restart_with_disk(cluster, name, backup_directory=None):
     shutil.rmtree(data_directory)
     if backup_directory:
         shutil.copytree(backup_directory, data_directory)
+    else:
+        cluster.run_fta("cluster", "replace-disk", name)
     cluster.start(name)
     cluster.wait_until_healthy(name)
 

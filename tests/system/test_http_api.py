@@ -266,6 +266,7 @@ def test_get_is_redirected_to_a_node_that_has_just_joined(cluster):
     cluster.kill("buffer-2")  # Without its row and its data, the next start is a first start.
     cluster.query_catalog("DELETE FROM nodes WHERE name = 'buffer-2'")
     shutil.rmtree(cluster.get_data_directory("buffer-2"))
+    cluster.run_fta("cluster", "replace-disk", "buffer-2")
     with freeze_node_list(cluster, []):
         cluster.up()
         cluster.write_file("/file", b"content", endpoint=2)

@@ -75,6 +75,8 @@ def replace_first_library(cluster, source_directory):
     cluster.kill(*servers)
     shutil.rmtree(cluster.library_directories[0])
     shutil.copytree(source_directory, cluster.library_directories[0])
+    if not any(source_directory.iterdir()):
+        cluster.run_fta("cluster", "replace-disk", "library-0")
     cluster.start(*servers)
     cluster.wait_until_healthy(*servers)
 

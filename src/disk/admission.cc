@@ -1,0 +1,123 @@
+#include "disk/admission.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "catalog/membership.h"
+#include "common/file.h"
+#include "tape/cartridge_files.h"
+
+namespace fta::disk {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool has_file(const fs::path& path) {
+  std::error_code ignored;
+  return fs::exists(path, ignored);
+}
+
+tl::unexpected<Error> make_missing_identity_error(const Disk& disk) {
+  return make_error(ErrorCode::precondition_failed, "{} {}", disk.directory.native(),
+                    has_file(disk.directory) ? "has no " + disk.get_identity_file_name() : "does not exist");
+}
+
+// Succeeds if the directory has every recorded byte of `tapes`, and no data on any other tape.
+Status check_tape_files(const Disk& disk, const std::vector<catalog::TapeLength>& tapes) {
+  std::map<fs::path, uintmax_t> sizes;
+  std::error_code error;
+  for (fs::directory_iterator entry(disk.directory, error), end; !error && entry != end;) {
+    if (entry->path().extension() == ".tape") sizes[entry->path()] = entry->file_size(error);
+    if (!error) entry.increment(error);
+  }
+  if (error) return make_error(ErrorCode::io_error, "list {}: {}", disk.directory.native(), error.message());
+  for (const auto& [name, length] : tapes) {
+    const fs::path path = tape::get_tape_path(disk.directory, name);
+    if (std::cmp_less(sizes[path], length)) {
+      return make_error(ErrorCode::precondition_failed, "{} has {} of {} recorded bytes", path.native(), sizes[path],
+                        length);
+    }
+    sizes.erase(path);
+  }
+  for (const auto& [path, size] : sizes) {
+    if (size == 0) continue;
+    return make_error(ErrorCode::precondition_failed, "{} is not a tape of {}", path.native(), disk.owner.name);
+  }
+  return {};
+}
+
+// Succeeds if a directory without an identity can get one: at the owner's first start, or if version 0.1.0 wrote it.
+Status check_first_identity(const Disk& disk, const catalog::DiskRecord& record) {
+  if (record.disk_id || has_file(disk.usage_marker_path)) return make_missing_identity_error(disk);
+  if (disk.owner.kind == catalog::DiskKind::library && has_file(disk.directory)) {
+    return check_tape_files(disk, record.tapes);
+  }
+  if (record.has_run && !catalog::read_node_state(disk.directory)) return make_missing_identity_error(disk);
+  return {};
+}
+
+Status create_usage_marker(const Disk& disk) {
+  if (has_file(disk.usage_marker_path)) return {};
+  FTA_TRY(File::open(disk.usage_marker_path, O_WRONLY | O_CREAT));
+  return sync_directory(disk.usage_marker_path.parent_path());
+}
+
+// A disk of another kind has another identity file, which read_disk_id does not see.
+Status check_other_kinds(const Disk& disk, const std::vector<Disk>& local_disks) {
+  using catalog::DiskKind;
+  for (const DiskKind kind : {DiskKind::library, DiskKind::buffer, DiskKind::backup}) {
+    const fs::path path = disk.directory / Disk{.owner = {kind}}.get_identity_file_name();
+    const auto is_configured_here = [&](const Disk& other) {
+      std::error_code ignored;
+      return other.owner.kind == kind && fs::equivalent(other.directory, disk.directory, ignored);
+    };
+    if (!has_file(path) || std::ranges::any_of(local_disks, is_configured_here)) continue;
+    return make_error(ErrorCode::precondition_failed, "{} belongs to the owner in {}", disk.directory.native(),
+                      path.native());
+  }
+  return {};
+}
+
+}  // namespace
+
+// The tape servers of a library run this concurrently. The reads are in the reverse order of the writes, so that one
+// server's partial progress never looks like a missing disk to another.
+Result<std::string> admit_disk(const Disk& disk, catalog::Catalog& catalog) {
+  const Result<std::string> replacement_id = read_file(disk.replacement_path);
+  const catalog::DiskRecord record = FTA_TRY(catalog.call(catalog::LookUpDisk{disk.owner}));
+  const Status first_identity_status = check_first_identity(disk, record);
+  std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk));
+  if (!disk_id) {
+    FTA_TRY(first_identity_status);
+    disk_id = FTA_TRY(create_disk_id(disk));
+  }
+  const bool is_replacement = replacement_id == *disk_id;
+  if (record.disk_id && record.disk_id != disk_id && !is_replacement) {
+    return make_error(ErrorCode::precondition_failed, "{} has disk_id {}, but the catalog records {}",
+                      disk.directory.native(), *disk_id, *record.disk_id);
+  }
+  FTA_TRY(catalog.call(catalog::RegisterDisk{disk.owner, *disk_id, record.disk_id}));
+  if (is_replacement) FTA_TRY(remove_file(disk.replacement_path));
+  if (const Status status = create_usage_marker(disk); !status) {  // The secrets directory can be read-only.
+    spdlog::warn("only the catalog records that {} has a disk: {}", disk.owner.name, status.error().message);
+  }
+  return *disk_id;
+}
+
+Status check_disk_presence(const Disk& disk) {
+  if (!FTA_TRY(read_disk_id(disk)) && has_file(disk.usage_marker_path)) return make_missing_identity_error(disk);
+  return {};
+}
+
+Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks) {
+  FTA_TRY(check_other_kinds(disk, local_disks));
+  if (const auto existing_id = read_disk_id(disk); !existing_id) {
+    if (existing_id.error().code != ErrorCode::corrupt) return tl::unexpected(existing_id.error());
+    FTA_TRY(remove_file(disk.directory / disk.get_identity_file_name()));
+  }
+  return replace_file(disk.replacement_path, FTA_TRY(create_disk_id(disk)));
+}
+
+}  // namespace fta::disk

@@ -1,0 +1,22 @@
+// Decides whether the directory at a disk's path is that disk (R8).
+#pragma once
+
+#include "catalog/catalog.h"
+#include "disk/disk.h"
+
+namespace fta::disk {
+
+// Returns the disk's id once the catalog records it. A directory is admitted if it has the recorded identity or one
+// that an operator accepted, or if the owner has never had an identity and no recorded data is missing from it.
+// Otherwise nothing is written to it, and the error says why. `unavailable` and `halted` are errors of the catalog.
+Result<std::string> admit_disk(const Disk& disk, catalog::Catalog& catalog);
+
+// Fails if the directory is another owner's, or lacks the identity that the owner has had. Needs no catalog.
+Status check_disk_presence(const Disk& disk);
+
+// The operator's statement that the directory now at `disk.directory` is the disk, whatever data it
+// lacks. Creates the directory, deletes no data, and needs no catalog. Fails if the directory is another owner's.
+// `local_disks` are all disks of this machine.
+Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks);
+
+}  // namespace fta::disk

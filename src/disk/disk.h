@@ -1,0 +1,38 @@
+// A directory that holds data and can be a mount point, and the files that identify it (R8). See docs/disks.md.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "catalog/disk_operations.h"
+#include "common/config.h"
+
+namespace fta::disk {
+
+struct Disk {
+  catalog::DiskOwner owner;
+  std::string cluster_id;
+  std::filesystem::path directory;
+  // Has the id of the disk that an operator accepted, until the catalog has recorded it. In the cluster directory.
+  std::filesystem::path replacement_path;
+  // Exists once the owner has had a disk. In the secrets directory, which remains if the catalog is unmounted too.
+  std::filesystem::path usage_marker_path;
+
+  // Returns "KIND.NAME". Unlike the name, it is unique.
+  std::string get_qualified_name() const;
+  // Differs by kind, because a library can share its directory with a node.
+  std::string get_identity_file_name() const;
+};
+
+// Returns the disk that `node` needs: its own, or its library's. Schedulers and catalog members have none.
+std::optional<Disk> find_disk(const ClusterConfig& config, const NodeConfig& node,
+                              const std::filesystem::path& cluster_directory);
+
+// Returns nothing if the directory is absent or has no identity. Fails with `precondition_failed` if it is another
+// owner's or cluster's, and with `corrupt` if its identity file cannot be parsed.
+Result<std::optional<std::string>> read_disk_id(const Disk& disk);
+
+// Creates the directory, and gives it a new identity unless it has one. Concurrent callers get the same id.
+Result<std::string> create_disk_id(const Disk& disk);
+
+}  // namespace fta::disk
