@@ -1,6 +1,7 @@
 #include "catalog/catalog.h"
 
 #include <deque>
+#include <span>
 
 #include "catalog/transport.h"
 #include "common/clock.h"
@@ -101,7 +102,7 @@ class Catalog::Implementation {
     wake_first_call(queue);
   }
 
-  std::vector<Result<json::value>> execute_all(const std::string& function, const std::vector<Call*>& batch) {
+  std::vector<Result<json::value>> execute_all(const std::string& function, std::span<Call* const> batch) {
     std::string requests;
     double deadline_s = batch.front()->deadline_s;
     for (const Call* call : batch) {
@@ -110,15 +111,15 @@ class Catalog::Implementation {
     }
     Result<json::array> values = transport.execute_with_retries(function, Lane::batched, requests + "]", deadline_s);
     std::vector<Result<json::value>> responses;
+    if (!values && batch.size() > 1 &&
+        (values.error().code == ErrorCode::internal || values.error().code == ErrorCode::corrupt)) {
+      // One request must not fail the rest. Bisection isolates it in a logarithmic number of commits.
+      responses = execute_all(function, batch.first(batch.size() / 2));
+      std::ranges::move(execute_all(function, batch.subspan(batch.size() / 2)), std::back_inserter(responses));
+      return responses;
+    }
     for (size_t index = 0; index < batch.size(); ++index) {
-      if (values) {
-        responses.push_back(unwrap_response(std::move((*values)[index])));
-      } else if (values.error().code == ErrorCode::internal &&
-                 batch.size() > 1) {  // One request must not fail the rest.
-        responses.push_back(execute_one(function, Lane::batched, batch[index]->request, batch[index]->deadline_s));
-      } else {
-        responses.emplace_back(tl::unexpected(values.error()));
-      }
+      responses.push_back(values ? unwrap_response(std::move((*values)[index])) : tl::unexpected(values.error()));
     }
     return responses;
   }
@@ -135,8 +136,14 @@ Catalog::~Catalog() = default;
 Result<json::value> Catalog::call_function(const std::string& function, Lane lane, std::string request,
                                            std::optional<double> timeout_s) {
   const double deadline_s = get_monotonic_s() + timeout_s.value_or(implementation_->default_timeout_s);
-  if (lane == Lane::batched) return implementation_->execute_batched(function, std::move(request), deadline_s);
-  return implementation_->execute_one(function, lane, request, deadline_s);
+  Result<json::value> response = lane == Lane::batched
+                                     ? implementation_->execute_batched(function, std::move(request), deadline_s)
+                                     : implementation_->execute_one(function, lane, request, deadline_s);
+  // To callers, `corrupt` describes a replica or a tape. This call can succeed once another member is the primary.
+  if (!response && response.error().code == ErrorCode::corrupt) {
+    return make_error(ErrorCode::unavailable, "the catalog is damaged: {}", response.error().message);
+  }
+  return response;
 }
 
 Status Catalog::execute_utility_statement(const std::string& sql, const std::stop_token& stop) {

@@ -20,7 +20,7 @@ std::string get_field(const PGresult* result, int field) {
 }
 
 // A lost connection has no SQLSTATE. The classes are connection (08), read-only transaction (25), deadlock and
-// serialization (40), resources (53), lock timeout (55), shutdown (57) and I/O (58).
+// serialization (40), resources (53), lock timeout (55), shutdown (57) and system (58).
 bool is_transient(const std::string& sql_state) {
   return sql_state.empty() ||
          std::string_view("08 25 40 53 55 57 58").find(sql_state.substr(0, 2)) != std::string::npos;
@@ -30,6 +30,38 @@ bool is_transient(const std::string& sql_state) {
 bool has_lost_schema(const std::string& sql_state, const std::string& message) {
   return sql_state == "XX000" &&
          (message.starts_with("cache lookup failed") || message.starts_with("could not open relation with OID"));
+}
+
+// The states are data_corrupted, index_corrupted, io_error and undefined_file. A truncated pg_xact has none of its own.
+bool is_corruption(const std::string& sql_state, const std::string& message) {
+  return sql_state == "XX001" || sql_state == "XX002" || sql_state == "58030" || sql_state == "58P01" ||
+         (sql_state == "XX000" && message.starts_with("could not access status of transaction"));
+}
+
+ErrorCode classify_error(const PGresult* result) {
+  const std::string sql_state = get_field(result, PG_DIAG_SQLSTATE);
+  const std::string message = get_field(result, PG_DIAG_MESSAGE_PRIMARY);
+  if (sql_state == "FTA10") return ErrorCode::corrupt;  // A SQL function found two records that disagree (R10).
+  if (is_corruption(sql_state, message)) {
+    // A PANIC can interrupt a commit whose record has been written.
+    return get_field(result, PG_DIAG_SEVERITY_NONLOCALIZED) == "ERROR" ? ErrorCode::corrupt : ErrorCode::unavailable;
+  }
+  return is_transient(sql_state) || has_lost_schema(sql_state, message) ? ErrorCode::unavailable : ErrorCode::internal;
+}
+
+// libpq exposes the SQLSTATE of a failed connection only in its verbose message. The start of a session reads nothing
+// but system catalogs, so an internal error there is damage too.
+tl::unexpected<Error> classify_startup_error(std::string message) {
+  constexpr size_t kStateLength = 5;
+  for (const std::string_view severity : {"FATAL:  ", "PANIC:  "}) {
+    if (message.find(severity) == std::string::npos) continue;
+    const size_t start = message.find(severity) + severity.size();
+    if (message.find(": ", start) != start + kStateLength) continue;
+    const std::string sql_state = message.substr(start, kStateLength);
+    message.erase(start, kStateLength + 2);
+    if (sql_state == "XX000" || is_corruption(sql_state, "")) return make_error(ErrorCode::corrupt, "{}", message);
+  }
+  return make_error(ErrorCode::unavailable, "{}", message);
 }
 
 }  // namespace
@@ -76,19 +108,25 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::map<std::string,
   keywords.push_back(nullptr);
   std::unique_ptr<Connection> self(new Connection);
   self->connection_ = PQconnectStartParams(keywords.data(), values.data(), 0);
+  PQsetErrorVerbosity(self->connection_, PQERRORS_VERBOSE);
   PostgresPollingStatusType state =
       PQstatus(self->connection_) == CONNECTION_BAD ? PGRES_POLLING_FAILED : PGRES_POLLING_WRITING;
   while (state != PGRES_POLLING_OK) {
-    if (state == PGRES_POLLING_FAILED) return self->make_connection_error();
+    if (state == PGRES_POLLING_FAILED) return classify_startup_error(self->make_connection_error().value().message);
     FTA_TRY(self->wait_for_socket(state == PGRES_POLLING_READING ? POLLIN : POLLOUT, should_abandon));
     state = PQconnectPoll(self->connection_);
   }
+  PQsetErrorVerbosity(self->connection_, PQERRORS_DEFAULT);
   if (PQsetnonblocking(self->connection_, 1) != 0) return self->make_connection_error();
   PQsetNoticeReceiver(
       self->connection_,
       [](void* warning, const PGresult* notice) {
         if (get_field(notice, PG_DIAG_SEVERITY_NONLOCALIZED) != "WARNING") return;
-        *static_cast<std::string*>(warning) = get_field(notice, PG_DIAG_MESSAGE_PRIMARY);
+        std::string message = get_field(notice, PG_DIAG_MESSAGE_PRIMARY);
+        // A checksum warning says nothing about the commit. An error follows it, unless the server can rebuild the
+        // page.
+        if (is_corruption(get_field(notice, PG_DIAG_SQLSTATE), message)) return;
+        *static_cast<std::string*>(warning) = std::move(message);
       },
       &self->warning_);
   return self;
@@ -124,6 +162,7 @@ Status Connection::wait_for_result(const AbandonCheck& should_abandon) {
 Result<std::string> Connection::execute_sql(const std::string& sql, const std::vector<const char*>& parameters,
                                             const AbandonCheck& should_abandon, int column_index) {
   warning_.clear();
+  sql_state_.clear();
   const int is_sent = parameters.empty()
                           ? PQsendQuery(connection_, sql.c_str())
                           : PQsendQueryParams(connection_, sql.c_str(), static_cast<int>(parameters.size()), nullptr,
@@ -136,11 +175,9 @@ Result<std::string> Connection::execute_sql(const std::string& sql, const std::v
     const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQgetResult(connection_), PQclear);
     if (!result) break;
     if (PQresultStatus(result.get()) == PGRES_FATAL_ERROR) {
-      const std::string sql_state = get_field(result.get(), PG_DIAG_SQLSTATE);
-      has_primary_ = !sql_state.starts_with("25") && !sql_state.starts_with("57");
-      const bool can_repeat =
-          is_transient(sql_state) || has_lost_schema(sql_state, get_field(result.get(), PG_DIAG_MESSAGE_PRIMARY));
-      outcome = make_error(can_repeat ? ErrorCode::unavailable : ErrorCode::internal, "{}",
+      sql_state_ = get_field(result.get(), PG_DIAG_SQLSTATE);
+      has_primary_ = !sql_state_.starts_with("25") && !sql_state_.starts_with("57");
+      outcome = make_error(classify_error(result.get()), "{}",
                            boost::trim_copy(std::string(PQresultErrorMessage(result.get()))));
     } else if (outcome && PQntuples(result.get()) > 0) {
       outcome->assign(PQgetvalue(result.get(), 0, column_index), PQgetlength(result.get(), 0, column_index));

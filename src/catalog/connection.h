@@ -31,7 +31,8 @@ std::map<std::string, std::string> make_client_parameters(const ClusterConfig& c
 // Not thread-safe.
 class Connection {
  public:
-  // `parameters` are libpq's connection keywords.
+  // `parameters` are libpq's connection keywords. Fails with `corrupt` if damage keeps the server from starting a
+  // session, and otherwise with `unavailable`.
   static Result<std::unique_ptr<Connection>> open(const std::map<std::string, std::string>& parameters,
                                                   const AbandonCheck& should_abandon);
   ~Connection();
@@ -40,12 +41,16 @@ class Connection {
   // `parameters` it can have several statements. An abandoned query is never cancelled, because a cancelled commit
   // reports success without being replicated (R1). Errors:
   //   unavailable  the outcome is unknown, or a repeat can succeed
+  //   corrupt      the transaction was rolled back, because it read damaged data or an unreadable file
   //   internal     the transaction was rolled back, and would be again
   Result<std::string> execute_sql(const std::string& sql, const std::vector<const char*>& parameters,
                                   const AbandonCheck& should_abandon, int column_index = 0);
 
   // False if it is broken, is still busy with an abandoned query, or no longer leads to a primary.
   bool is_reusable() const;
+
+  // Returns the SQLSTATE of the last execute_sql, or "" if the server reported no error.
+  const std::string& get_sql_state() const { return sql_state_; }
 
  private:
   Connection() = default;
@@ -55,6 +60,7 @@ class Connection {
 
   pg_conn* connection_ = nullptr;
   std::string warning_;
+  std::string sql_state_;
   bool has_primary_ = true;
 };
 

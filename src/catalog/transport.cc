@@ -59,7 +59,8 @@ Result<json::array> Transport::execute_with_retries(const std::string& function,
     if (error.code == ErrorCode::halted && options_.on_halt) options_.on_halt(error);
     if (error.code != ErrorCode::unavailable) {
       spdlog::error("catalog function {} failed: {}", function, error.message);
-      if (has_failed) error.code = ErrorCode::unavailable;  // The earlier attempt may have committed.
+      // The earlier attempt may have committed.
+      if (has_failed && error.code != ErrorCode::corrupt) error.code = ErrorCode::unavailable;
       return responses;
     }
     if (!has_failed && lane != Lane::control)
@@ -191,7 +192,8 @@ Result<Transport::PooledConnection> Transport::open_connection(double deadline_s
       set_primary(member_index);
       return PooledConnection{std::move(*connection), member_index};
     }
-    if (status.error().code != ErrorCode::unavailable) return tl::unexpected(status.error());
+    const ErrorCode code = status.error().code;
+    if (code != ErrorCode::unavailable && code != ErrorCode::corrupt) return tl::unexpected(status.error());
     messages.push_back(status.error().message);
   }
   return make_error(ErrorCode::unavailable, "{}", fmt::join(messages, "; "));

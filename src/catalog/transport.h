@@ -20,7 +20,8 @@ class Transport {
   Transport(const ClusterConfig& config, CatalogOptions options);
 
   // Runs `function` on each element of the JSON array `requests` in one replicated transaction, and returns the
-  // responses. Repeats it after a transient error until the monotonic time `deadline_s`.
+  // responses. Repeats it after a transient error until the monotonic time `deadline_s`. Fails at once with
+  // `corrupt` if it reads a damaged page. As after `unavailable`, an earlier attempt can have committed.
   Result<json::array> execute_with_retries(const std::string& function, Lane lane, const std::string& requests,
                                            double deadline_s);
 

@@ -1,4 +1,5 @@
-// Finds damage to a catalog member's PostgreSQL files, through SQL connections alone.
+// Finds damage to a catalog member's PostgreSQL files, through SQL connections alone. Pages are read through the
+// server's buffers, so damage to the file under a cached page is found once that page has been evicted.
 #pragma once
 
 #include <map>
@@ -15,30 +16,42 @@ namespace fta::catalog_member {
 using ConnectionParameters = std::map<std::string, std::string>;
 
 struct PassOptions {
-  int thread_count = 1;
+  int thread_count = 1;   // Each thread has one connection to each member.
   double duty_cycle = 1;  // The fraction of its time for which each thread has a query running.
+  // For check_member_structure: set it if compare_members also covers the member. Checking an index against its table
+  // holds one snapshot throughout, which delays vacuum on a primary and replay on a standby. If set, that check is left
+  // out for tables above 64 MiB.
+  bool is_compared = false;
 };
 
 struct Comparison {
-  // Set if that member's own PostgreSQL reported corruption or an I/O error. The pass then ends early.
+  // Set if that member's own PostgreSQL reported corruption or an I/O error, or persistently fails a query that the
+  // other member answers. The pass then ends early.
   std::optional<std::string> first_damage;
   std::optional<std::string> second_damage;
   // Empty unless the members persistently differ. Names the first relations and blocks, for an operator.
   std::string difference;
-  // The files and tapes that the differing rows refer to, on either member.
+  // The files and tapes that the differing rows refer to, on either member, in ascending order.
   std::vector<int64_t> file_ids;
   std::vector<int64_t> tape_ids;
-  int64_t row_count = 0;  // Compared.
+  bool is_truncated = false;  // The pass ended after a million file_ids, so other files and tapes can be affected too.
+  int64_t row_count = 0;      // Compared.
 };
 
-// Compares the visible rows of all tables of two members, which can be under writes. Each is a primary or a hot
-// standby, and both must be on one WAL history. Fails with `unavailable` if a member does not answer, or does not
-// replay up to the other's position. Writes no row.
+// Creates the extensions amcheck, pageinspect and pg_visibility, if they are missing. It does not wait for a standby.
+// Without them, compare_members leaves out index pages, and check_member_structure uses plain scans only.
+Status install_extensions(const ConnectionParameters& primary, const std::stop_token& stop);
+
+// Compares the visible rows of all tables, the sequences, the index pages and the transaction statuses of two members,
+// which can be under writes. Each is a primary or a hot standby, and both must be on one WAL history. Fails with
+// `unavailable` if a member does not answer, or does not replay up to the other's position. Writes no row, but commits
+// empty local transactions on a primary.
 Result<Comparison> compare_members(const ConnectionParameters& first, const ConnectionParameters& second,
                                    const PassOptions& options, const std::stop_token& stop);
 
-// Reads every table and index of one primary or hot standby, and checks that each index agrees with its table. Returns
-// a description of the damage, if there is any. Fails with `unavailable` if the check could not finish.
+// Reads every table and index of one primary or hot standby, and checks that each index and visibility map agrees with
+// its table. Returns a description of the damage, if there is any. Fails with `unavailable` if the check could not
+// finish.
 Result<std::optional<std::string>> check_member_structure(const ConnectionParameters& member,
                                                           const PassOptions& options, const std::stop_token& stop);
 

@@ -1,0 +1,6 @@
+fta_add_module(catalog_member LIBRARIES fta_catalog fta_common)
+
+if(FTA_BUILD_TESTS)
+  add_executable(verify-members ${PROJECT_SOURCE_DIR}/tests/system/verify_members.cc)
+  target_link_libraries(verify-members fta_catalog_member)
+endif()

@@ -1,0 +1,241 @@
+#include "catalog_member/comparison.h"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <set>
+
+#include "catalog_member/pass.h"
+#include "catalog_member/transaction_statuses.h"
+#include "common/clock.h"
+
+namespace fta::catalog_member {
+namespace {
+
+// A range whose digests differ is divided into ranges of this size, and only those that differ are read item by item.
+constexpr int64_t kItemRangeBlockCount = 16;
+// The delay before each repeated read of differing items. Two reads decide for row versions. The others are for items
+// that can return to an earlier value: index pages, and rows of system catalogs that are updated in place.
+constexpr std::array kRereadDelaysS = {0.0, 0.0, 0.005, 0.02};
+constexpr size_t kMaxFileIdCount = 1'000'000;
+constexpr size_t kMaxDescribedRelationCount = 8;
+
+struct Item {
+  std::string tid;
+  int64_t hash = 0;
+  FTA_FIELDS(Item, tid, hash)
+
+  bool operator<(const Item& other) const { return std::tie(hash, tid) < std::tie(other.hash, other.tid); }
+  int64_t get_block() const { return std::stoll(tid.substr(1)); }
+};
+
+using ItemSets = std::array<std::set<Item>, 2>;  // By member.
+
+struct Reference {
+  bool is_tape = false;
+  int64_t id = 0;
+  FTA_FIELDS(Reference, is_tape, id)
+};
+
+// Columns are recognized by name. The entry_id of a file is its file_id.
+constexpr const char* kReferencesSql = R"(
+  SELECT key ~ 'tape' AS is_tape, id
+  FROM (SELECT to_jsonb(source.*) FROM ONLY {} source WHERE ctid = ANY ('{{"{}"}}'::tid[])) differing(fields),
+       jsonb_each(fields), jsonb_path_query(value, '$[*] ? (@.type() == "number")') id
+  WHERE key ~ '(^|_)(file|tape)_ids?$' OR key = 'entry_id' AND fields->>'is_directory' = 'false')";
+
+// Returns the items that only one member has, and that no concurrent write explains. The members are read in turn, each
+// after it has caught up with the other's last read. An item exists for one interval of the history, so an item that
+// one member has in two reads must be in the other member's read between them.
+Result<ItemSets> find_unmatched_items(MemberPair& members, const std::string& item_query) {
+  ItemSets unmatched;
+  const auto first_reads = FTA_TRY(members.query_rows<Item>(item_query));
+  for (const size_t index : {0, 1}) {
+    unmatched[index] = {first_reads[index].begin(), first_reads[index].end()};
+    for (const Item& item : first_reads[1 - index]) unmatched[index].erase(item);
+  }
+  for (const double delay_s : kRereadDelaysS) {
+    for (const size_t index : {0, 1}) {
+      if (unmatched[0].empty() && unmatched[1].empty()) return unmatched;
+      sleep_for(delay_s);
+      FTA_TRY(members.sessions[index].catch_up_with(members.sessions[1 - index]));
+      std::set<Item> remaining;
+      for (const Item& item : FTA_TRY(members.sessions[index].query_rows<Item>(item_query))) {
+        remaining.insert(unmatched[index].extract(item));
+        unmatched[1 - index].erase(item);
+      }
+      unmatched[index] = std::move(remaining);
+    }
+  }
+  return unmatched;
+}
+
+// Returns the relations that either member has, each with the greater of its sizes.
+Result<std::map<int64_t, Relation>> merge_relations(MemberPair& members, std::optional<int64_t> oid = {}) {
+  std::map<int64_t, Relation> merged;
+  const auto lists = FTA_TRY(members.query_both([&](Session& session) { return list_relations(session, oid); }));
+  for (const std::vector<Relation>& relations : lists) {
+    for (const Relation& relation : relations) {
+      int64_t& block_count = merged.emplace(relation.oid, relation).first->second.block_count;
+      block_count = std::max(block_count, relation.block_count);
+    }
+  }
+  return merged;
+}
+
+class ComparisonPass {
+ public:
+  ComparisonPass(const ConnectionParameters& first, const ConnectionParameters& second, const PassOptions& options,
+                 const std::stop_token& stop)
+      : options_(options), stop_(stop) {
+    for (int index = 0; index < options.thread_count; ++index) {
+      pairs_.push_back({{Session(first, stop), Session(second, stop)}});
+    }
+  }
+
+  Result<Comparison> run_pass() {
+    const Status status = compare_all();
+    if (!status && !result_.first_damage && !result_.second_damage && !result_.is_truncated) {
+      return make_error(ErrorCode::unavailable, "{}", status.error().message);
+    }
+    std::vector<std::string> descriptions;
+    for (const auto& [name, difference] : differences_) {
+      if (descriptions.size() == kMaxDescribedRelationCount) {
+        descriptions.push_back(fmt::format("{} more relations", differences_.size() - descriptions.size()));
+        break;
+      }
+      descriptions.push_back(fmt::format("{}: {} {} in blocks {} to {}", name, difference.item_count, difference.unit,
+                                         difference.first_block, difference.last_block));
+    }
+    if (transaction_id_) descriptions.push_back(fmt::format("pg_xact: status of transaction {}", *transaction_id_));
+    result_.difference = fmt::format("{}", fmt::join(descriptions, "; "));
+    result_.file_ids.assign(file_ids_.begin(), file_ids_.end());
+    result_.tape_ids.assign(tape_ids_.begin(), tape_ids_.end());
+    result_.row_count = row_count_;
+    return result_;
+  }
+
+ private:
+  struct RelationDifference {
+    const char* unit = "";
+    size_t item_count = 0;
+    int64_t first_block = std::numeric_limits<int64_t>::max();
+    int64_t last_block = 0;
+  };
+
+  Status compare_all() {
+    std::map<int64_t, Relation> relations;
+    MemberPair& members = pairs_.at(0);
+    FTA_TRY(run_check(members, "system catalogs", [&](bool) -> Status {
+      FTA_TRY(members.query_texts("SELECT pg_is_in_recovery()"));  // Connects to each, even if the other is down.
+      FTA_TRY(members.synchronize_members());
+      const auto extensions = FTA_TRY(members.query_both(find_extensions));
+      extensions_ = extensions[extensions[0].pageinspect.empty() ? 0 : 1];
+      relations = FTA_TRY(merge_relations(members));
+      return {};
+    }));
+    FTA_TRY(run_check(members, "pg_xact", [&](bool) -> Status {
+      transaction_id_ = FTA_TRY(find_differing_transaction(members));
+      return {};
+    }));
+    std::vector<Step> steps;
+    for (const auto& [oid, relation] : relations) {
+      if (relation.kind != RelationKind::index || !extensions_.pageinspect.empty()) append_steps(relation, steps);
+    }
+    return run_steps(steps, options_, stop_,
+                     [&](size_t thread_index, const Step& step) { return compare_step(pairs_[thread_index], step); });
+  }
+
+  // Runs `attempt` with retries, and records the damage if its last error is a member's corruption.
+  Status run_check(MemberPair& members, std::string_view subject, const std::function<Status(bool)>& attempt) {
+    const Status status = run_with_retries(stop_, attempt);
+    if (status) return {};
+    const std::lock_guard lock(mutex_);
+    for (const size_t index : {0, 1}) {
+      const std::optional<std::string> damage = members.get_damage(index);
+      if (!damage || status.error().code == ErrorCode::cancelled) continue;
+      (index == 0 ? result_.first_damage : result_.second_damage) = fmt::format("{}: {}", subject, *damage);
+    }
+    return make_error(status.error().code, "{}: {}", subject, status.error().message);
+  }
+
+  Status compare_step(MemberPair& members, const Step& step) {
+    FTA_TRY(run_check(members, step.relation->name, [&](bool is_retry) -> Status {
+      if (!is_retry) return compare_range(members, *step.relation, step.range);
+      // The relation can have been altered or dropped.
+      FTA_TRY(members.synchronize_members());
+      for (const auto& [oid, relation] : FTA_TRY(merge_relations(members, step.relation->oid))) {
+        FTA_TRY(compare_range(members, relation, step.range));
+      }
+      return {};
+    }));
+    const std::lock_guard lock(mutex_);
+    result_.is_truncated = file_ids_.size() >= kMaxFileIdCount;
+    if (result_.is_truncated) return make_error(ErrorCode::too_large, "{} files differ", file_ids_.size());
+    return {};
+  }
+
+  Status compare_range(MemberPair& members, const Relation& relation, BlockRange range) {
+    const auto digests = FTA_TRY(members.query_texts(make_digest_query(make_item_query(relation, range, extensions_))));
+    // Blocks that were added after the start of the pass are left to the next one.
+    const int64_t end = digests[0] == digests[1] ? range.start : std::min(range.end, relation.block_count + 1);
+    for (int64_t start = range.start; start < end; start += kItemRangeBlockCount) {
+      const std::string item_query = make_item_query(relation, {start, start + kItemRangeBlockCount}, extensions_);
+      const auto [first, second] = FTA_TRY(members.query_texts(make_digest_query(item_query)));
+      if (first == second) continue;
+      const ItemSets items = FTA_TRY(find_unmatched_items(members, item_query));
+      FTA_TRY(record_items(members, relation, items));
+    }
+    if (relation.kind != RelationKind::index) row_count_ += std::stoll(digests[0]);
+    return {};
+  }
+
+  Status record_items(MemberPair& members, const Relation& relation, const ItemSets& items) {
+    std::set<std::string> tids;
+    std::set<int64_t> blocks;
+    for (const std::set<Item>& member_items : items) {
+      for (const Item& item : member_items) {
+        tids.insert(item.tid);
+        blocks.insert(item.get_block());
+      }
+    }
+    if (tids.empty()) return {};
+    std::array<std::vector<Reference>, 2> references;
+    if (relation.kind == RelationKind::table && relation.name.starts_with("public.")) {
+      references =
+          FTA_TRY(members.query_rows<Reference>(fmt::format(kReferencesSql, relation.name, fmt::join(tids, "\",\""))));
+    }
+    const std::lock_guard lock(mutex_);
+    for (const std::vector<Reference>& member_references : references) {
+      for (const auto& [is_tape, id] : member_references) (is_tape ? tape_ids_ : file_ids_).insert(id);
+    }
+    RelationDifference& difference = differences_[relation.name];
+    difference.unit = relation.kind == RelationKind::index ? "pages" : "rows";
+    difference.item_count += tids.size();
+    difference.first_block = std::min(difference.first_block, *blocks.begin());
+    difference.last_block = std::max(difference.last_block, *blocks.rbegin());
+    return {};
+  }
+
+  const PassOptions options_;
+  const std::stop_token stop_;
+  std::vector<MemberPair> pairs_;  // By thread.
+  ExtensionSchemas extensions_;
+  std::optional<int64_t> transaction_id_;  // One whose status differs.
+  std::atomic<int64_t> row_count_ = 0;
+
+  std::mutex mutex_;
+  Comparison result_;
+  std::map<std::string, RelationDifference> differences_;
+  std::set<int64_t> file_ids_;
+  std::set<int64_t> tape_ids_;
+};
+
+}  // namespace
+
+Result<Comparison> compare_members(const ConnectionParameters& first, const ConnectionParameters& second,
+                                   const PassOptions& options, const std::stop_token& stop) {
+  return ComparisonPass(first, second, options, stop).run_pass();
+}
+
+}  // namespace fta::catalog_member

@@ -1,0 +1,85 @@
+#include "catalog_member/relations.h"
+
+namespace fta::catalog_member {
+namespace {
+
+// Not every type has a hash function, so the uncommon ones are hashed as text. A value that is larger than a page is
+// not fetched, which bounds the work for a block range: its chunks are rows of a TOAST table.
+constexpr const char* kRelationsSql = R"(
+  SELECT oid::bigint, format('%s.%I', relnamespace::regnamespace, relname) AS name,
+         CASE relkind WHEN 'i' THEN 'index' WHEN 'S' THEN 'sequence' ELSE 'table' END AS kind,
+         pg_relation_size(oid) / page_bytes AS block_count,
+         (SELECT string_agg(format(
+                   CASE WHEN atttypid = ANY ('{{bool,int2,int4,int8,float8,oid,name,text,bytea,uuid}}'::regtype[])
+                        THEN ', %I' ELSE ', CASE WHEN pg_column_size(%1$I) < %2$s THEN %1$I::text COLLATE "C" END' END,
+                   attname, page_bytes), '')
+          FROM pg_attribute WHERE attrelid = class.oid AND attnum > 0 AND NOT attisdropped) AS hashed_columns
+  FROM pg_class class, CAST(current_setting('block_size') AS int) page_bytes
+  WHERE relpersistence = 'p' AND {}
+    AND (relkind IN ('r', 't', 'm', 'S') OR
+         relkind = 'i' AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree')
+                       AND oid IN (SELECT indexrelid FROM pg_index WHERE indisvalid)))";
+
+constexpr const char* kTableItemsSql = R"(
+  SELECT ctid AS tid, hash_record_extended(ROW(ctid, xmin {columns}), 0) AS hash
+  FROM ONLY {name} WHERE ctid >= '({start},0)' AND ctid < '({end},0)')";
+
+// A primary logs a value that is log_cnt steps ahead of its own.
+constexpr const char* kSequenceItemsSql = R"(
+  SELECT state.ctid AS tid, hash_numeric_extended(last_value + log_cnt::numeric * seqincrement, is_called::int) AS hash
+  FROM {name} state, pg_sequence WHERE seqrelid = {oid} AND {start} = 0)";
+
+// Hashes the bytes that replay reproduces exactly: pd_lower and pd_upper (offsets 12 to 15), the tuples, and the
+// sibling links and level, which precede the page's last 4 bytes. For the metapage, its fields follow the 24 bytes of
+// the header. The LSN, the line pointers and the flags depend on hints. A page that was allocated but never
+// initialized exists only on the primary, so it is no item.
+constexpr const char* kIndexItemsSql = R"(
+  SELECT format('(%s,0)', block)::tid AS tid,
+         hash_record_extended(ROW(block, substr(page, 13, 4),
+           CASE WHEN block = 0 THEN substr(page, 25, 24)
+                ELSE substr(page, pd_upper + 1, greatest(length(page) - 4 - pd_upper, 0)) END), 0) AS hash
+  FROM generate_series({start}, least({end}, coalesce(pg_relation_size({oid}), 0) /
+                                             current_setting('block_size')::int) - 1) block,
+       {pageinspect}.get_raw_page({oid}::regclass::text, block) page,
+       LATERAL (SELECT get_byte(page, 14) + 256 * get_byte(page, 15)) header(pd_upper)
+  WHERE pd_upper > 0)";
+
+constexpr const char* kInstallSql = R"(
+  CREATE SCHEMA IF NOT EXISTS amcheck;
+  CREATE EXTENSION IF NOT EXISTS amcheck SCHEMA amcheck;
+  CREATE EXTENSION IF NOT EXISTS pageinspect SCHEMA amcheck;
+  CREATE EXTENSION IF NOT EXISTS pg_visibility SCHEMA amcheck)";
+
+const char* get_items_sql(RelationKind kind) {
+  if (kind == RelationKind::table) return kTableItemsSql;
+  return kind == RelationKind::index ? kIndexItemsSql : kSequenceItemsSql;
+}
+
+}  // namespace
+
+Status install_extensions(const ConnectionParameters& primary, const std::stop_token& stop) {
+  FTA_TRY(Session(primary, stop).query_text(kInstallSql));
+  return {};
+}
+
+Result<ExtensionSchemas> find_extensions(Session& session) {
+  return parse_json<ExtensionSchemas>(FTA_TRY(session.query_text(
+      "SELECT coalesce(json_object_agg(extname, extnamespace::regnamespace), '{}') FROM pg_extension")));
+}
+
+Result<std::vector<Relation>> list_relations(Session& session, std::optional<int64_t> oid) {
+  return session.query_rows<Relation>(fmt::format(kRelationsSql, oid ? fmt::format("oid = {}", *oid) : "true"));
+}
+
+std::string make_item_query(const Relation& relation, BlockRange range, const ExtensionSchemas& extensions) {
+  return fmt::format(fmt::runtime(get_items_sql(relation.kind)), fmt::arg("name", relation.name),
+                     fmt::arg("oid", relation.oid), fmt::arg("columns", relation.hashed_columns),
+                     fmt::arg("start", range.start), fmt::arg("end", range.end),
+                     fmt::arg("pageinspect", extensions.pageinspect));
+}
+
+std::string make_digest_query(const std::string& item_query) {
+  return fmt::format("SELECT concat(count(*), ' ', sum(hash)) FROM ({}) items", item_query);
+}
+
+}  // namespace fta::catalog_member

@@ -1,0 +1,45 @@
+// The relations of a member, and the SQL that reads their contents.
+#pragma once
+
+#include "catalog_member/session.h"
+
+namespace fta::catalog_member {
+
+BOOST_DEFINE_ENUM_CLASS(RelationKind, table, sequence, index)
+
+// Strings are SQL fragments, in which the server has quoted all identifiers.
+struct Relation {
+  int64_t oid = 0;
+  std::string name;
+  RelationKind kind = RelationKind::table;  // System catalogs and TOAST tables are tables.
+  int64_t block_count = 0;
+  std::string hashed_columns;  // Of a table, each after a comma.
+  FTA_FIELDS(Relation, oid, name, kind, block_count, hashed_columns)
+};
+
+struct BlockRange {
+  int64_t start = 0;
+  int64_t end = 0;  // Exclusive. It can lie beyond the end of the relation.
+};
+
+// The quoted schema of each extension, or "" if it is not installed.
+struct ExtensionSchemas {
+  std::string amcheck;
+  std::string pageinspect;
+  std::string pg_visibility;
+  FTA_FIELDS(ExtensionSchemas, amcheck, pageinspect, pg_visibility)
+};
+
+Result<ExtensionSchemas> find_extensions(Session& session);
+
+// Returns the WAL-logged tables, sequences and valid B-tree indexes; with `oid`, only that one, if it still exists.
+Result<std::vector<Relation>> list_relations(Session& session, std::optional<int64_t> oid = {});
+
+// Returns a query for the items in `range`, with the columns `tid` and `hash`. An item is a visible row version, the
+// value of a sequence, or an index page. Intact members have equal items at equal WAL positions.
+std::string make_item_query(const Relation& relation, BlockRange range, const ExtensionSchemas& extensions);
+
+// Returns a query for one text value: the number of rows of `item_query`, a space, and a digest of them.
+std::string make_digest_query(const std::string& item_query);
+
+}  // namespace fta::catalog_member
