@@ -65,12 +65,49 @@ Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal
   return operation;
 }
 
+template <class Operation>
+concept NameListChange = std::same_as<typename Operation::Response, catalog::ItemCount> && requires {
+  &Operation::names;
+};
+
+// The catalog refuses a list without a change if it refuses one name. Each is then sent alone, so that it fails alone.
+template <NameListChange Operation>
+Result<json::value> change_names(catalog::Catalog& catalog, Operation operation) {
+  const auto count = catalog.call(operation);
+  if (count) return to_json(*count);
+  if (count.error().is_retryable()) return tl::unexpected(count.error());
+  NameListOutcome outcome;
+  const std::vector<std::string> names = std::exchange(operation.names, {});
+  for (const std::string& name : names) {
+    operation.names = {name};
+    const auto result = catalog.call(operation);
+    if (result) {
+      outcome.item_count += result->item_count;
+    } else if (result.error().is_retryable()) {
+      return tl::unexpected(result.error());
+    } else {
+      outcome.failed.push_back({name, result.error().code, result.error().message});
+    }
+  }
+  if (outcome.failed.size() == names.size()) return tl::unexpected(count.error());
+  return to_json(outcome);
+}
+
+template <class Operation>
+Result<json::value> call_operation(catalog::Catalog& catalog, const Operation& operation) {
+  if constexpr (NameListChange<Operation>) {
+    return change_names(catalog, operation);
+  } else {
+    return to_json(FTA_TRY(catalog.call(operation)));
+  }
+}
+
 template <class... Operations>
 void add_operator_routes(const node::NodeContext& context, Effect effect) {
   const auto add_route = [&]<class Operation>(std::type_identity<Operation>) {
     const auto handle = [&context, effect](http::Exchange& exchange, const auth::Principal& principal) -> Status {
       const auto operation = FTA_TRY(read_operation<Operation>(exchange, principal, effect));
-      const auto response = FTA_TRY(context.get_catalog().call(operation));
+      const json::value response = FTA_TRY(call_operation(context.get_catalog(), operation));
       if (effect == Effect::change) {
         spdlog::info("operator call: user={:?} function={} request={}", principal.subject, Operation::kFunction,
                      format_json(operation));
@@ -150,7 +187,8 @@ void add_page_routes(http::Router& router) {
 Status start_admin_api(const node::NodeContext& context) {
   using namespace catalog;
   add_operator_routes<ListDrives, DescribeTapes, ListQueues, ListStageRequests, ListNodes, ListStorageClasses,
-                      ListProtectedDirectories, ListDeletes, ExplainFile, GetTraffic>(context, Effect::none);
+                      ListProtectedDirectories, ListDeletes, ListLostFiles, ExplainFile, GetTraffic>(context,
+                                                                                                     Effect::none);
   add_operator_routes<SetDrivesUp, AddTapes, SetTapesDisabled, RepackTapes, DeleteStageRequest, SetNodesDraining,
                       RemoveNodes, DefineStorageClass, SetDirectoryClass, SetDirectoryProtected>(context,
                                                                                                  Effect::change);

@@ -36,7 +36,8 @@ void add_sample(std::vector<prometheus::MetricFamily>& families, const Sample& s
 catalog::ClusterStatus add_cluster_alarms(catalog::ClusterStatus status) {
   const auto raise = [&](std::string message) { status.alarms.push_back({"cluster", std::move(message)}); };
   if (status.tape.lost_file_count > 0) {
-    raise(fmt::format("files with no healthy tape copy and no replica: {}", status.tape.lost_file_count));
+    raise(
+        fmt::format("files with no healthy tape copy and no replica: {}; see `fta lost`", status.tape.lost_file_count));
   }
   if (status.tape.damaged_copy_count > 0) {
     raise(

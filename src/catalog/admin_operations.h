@@ -221,6 +221,22 @@ struct ListDeletes {
   FTA_FIELDS(ListDeletes, path, user, limit)
 };
 
+struct LostFile {
+  FileId file_id;
+  double detected_at_s = 0;
+  int64_t size = 0;
+  std::string path;
+  FTA_FIELDS(LostFile, file_id, detected_at_s, size, path)
+};
+
+// The live files with no replica and no healthy tape copy, in id order.
+struct ListLostFiles {
+  FTA_OPERATION(list_lost_files, bulk, std::vector<LostFile>)
+  FileId after_file_id;
+  int limit = 10'000;
+  FTA_FIELDS(ListLostFiles, after_file_id, limit)
+};
+
 // Not an operator call: any user who may list `path` can ask, at /api/files/usage.
 struct UsagePage {
   int64_t file_count = 0;

@@ -168,10 +168,11 @@ struct DeleteEntry {
 struct DeleteFilesOutcome {
   int64_t deleted_count = 0;
   std::vector<int64_t> not_found_indexes;  // Into `paths`, ascending. Includes directories.
-  FTA_FIELDS(DeleteFilesOutcome, deleted_count, not_found_indexes)
+  std::vector<int64_t> protected_indexes;  // Likewise: the files that stay because their directory is protected.
+  FTA_FIELDS(DeleteFilesOutcome, deleted_count, not_found_indexes, protected_indexes)
 };
 
-// Atomic. A repeated path counts once. Errors: protected_directory.
+// Atomic. A repeated path counts once.
 struct DeleteFiles {
   FTA_OPERATION(delete_files, bulk, DeleteFilesOutcome)
   RequestIdentity identity;

@@ -43,7 +43,7 @@ struct TapeStatus {
   int64_t read_bytes = 0;
   int64_t written_bytes = 0;
   int64_t damaged_copy_count = 0;  // Unreadable or on a lost part of a tape, and not yet rewritten.
-  int64_t lost_file_count = 0;     // With no healthy copy and no replica; a lower bound above 5,000 damaged copies.
+  int64_t lost_file_count = 0;     // With no healthy copy and no replica.
   std::vector<PoolStatus> pools;
   FTA_FIELDS(TapeStatus, capacity_bytes, live_bytes, dead_bytes, mount_count, read_bytes, written_bytes,
              damaged_copy_count, lost_file_count, pools)

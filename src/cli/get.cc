@@ -182,11 +182,15 @@ Status get_files(const Session& session, const TransferOptions& options) {
   };
   const RemoteTree tree = FTA_TRY(list_tree(session.client, root, root_entry));
   FTA_TRY(create_local_directory(local_root.parent_path()));
-  for (const std::string& directory : tree.directories) FTA_TRY(create_local_directory(get_local_path(directory)));
+  if (root_entry.is_directory) FTA_TRY(create_local_directory(local_root));
 
   int64_t total_bytes = 0;
   for (const RemoteFile& file : tree.files) total_bytes += file.size;
   TransferBatch batch(session, tree.files.size(), total_bytes);
+  for (const std::string& directory : tree.directories) {
+    const Status status = create_local_directory(get_local_path(directory));
+    if (!status) batch.get_progress().add_failure(directory, status.error());
+  }
   return batch.print_summary("Downloaded",
                              TreeDownload(session, tree, options.job_count, get_local_path, batch).run_download());
 }

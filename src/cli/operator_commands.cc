@@ -34,9 +34,16 @@ template <class Operation>
 CLI::App& add_change(CommandSet& commands, CLI::App& parent, const char* name, const char* description,
                      Operation initial, const char* noun, const char* state) {
   Operation& operation = commands.make_options<Operation>() = std::move(initial);
-  CLI::App& command = add_call(commands, parent, name, description, operation, [noun, state](catalog::ItemCount count) {
-    return fmt::format("{} {}", format_count(count.item_count, noun), state);
-  });
+  const auto change_names = [&operation, noun, state](const Session& session) -> Status {
+    const auto outcome = FTA_TRY(session.client.call_admin<Operation, NameListOutcome>(operation));
+    Progress progress(std::ssize(operation.names), 0, noun);
+    for (const NameFailure& failure : outcome.failed) progress.add_failure(failure.name, {failure.code, failure.error});
+    Status status = progress.report_outcome();
+    session.print_outcome(to_json(catalog::ItemCount{outcome.item_count}),
+                          fmt::format("{} {}", format_count(outcome.item_count, noun), state));
+    return status;
+  };
+  CLI::App& command = commands.add_command(parent, name, description, change_names);
   CLI::Option* names = command.add_option("NAME", operation.names);
   if constexpr (requires { operation.selects_all; }) {
     command.add_flag("--all", operation.selects_all, "Select all")->excludes(names);
@@ -65,6 +72,8 @@ void add_report_commands(CLI::App& app, CommandSet& commands) {
       .add_option("PATH", path)
       ->required()
       ->transform(make_path_normalizer());
+
+  commands.add_command(app, "lost", "List the files that have no replica and no healthy tape copy", list_lost_files);
 
   auto& filter = commands.make_options<catalog::ListDeletes>();
   CLI::App& deletes = add_listing(commands, app, "deletes", "Show who deleted what, from the newest", filter);
@@ -114,6 +123,16 @@ void add_tape_commands(CLI::App& tape, CommandSet& commands) {
   dump.add_option("--extract", options.output_directory, "Write the files below this directory")->type_name("DIR");
 }
 
+// Returns the number of files that the request had.
+Result<int64_t> cancel_request(const Session& session, const std::string& request_id) {
+  const catalog::DeleteStageRequest operation{.request_id = request_id};
+  int64_t file_count = 0;
+  for (int64_t removed_count = operation.limit; removed_count == operation.limit; file_count += removed_count) {
+    removed_count = FTA_TRY(session.client.call_admin(operation)).item_count;
+  }
+  return file_count;
+}
+
 void add_queue_commands(CLI::App& queue, CommandSet& commands) {
   add_listing(commands, queue, "ls", "List the archive and recall queues",
               commands.make_options<catalog::ListQueues>());
@@ -124,16 +143,22 @@ void add_queue_commands(CLI::App& queue, CommandSet& commands) {
   auto& request_ids = commands.make_options<std::vector<std::string>>();
   const auto cancel_requests = [&](const Session& session) -> Status {
     int64_t file_count = 0;
+    int64_t request_count = 0;
+    Progress progress(std::ssize(request_ids), 0, "request");
     for (const std::string& request_id : request_ids) {
-      const catalog::DeleteStageRequest operation{.request_id = request_id};
-      for (int64_t removed_count = operation.limit; removed_count == operation.limit; file_count += removed_count) {
-        removed_count = FTA_TRY(session.client.call_admin(operation)).item_count;
+      const Result<int64_t> removed_count = cancel_request(session, request_id);
+      if (!removed_count && removed_count.error().code == ErrorCode::not_found) {
+        progress.add_failure(request_id, removed_count.error());
+        continue;
       }
+      file_count += FTA_TRY(removed_count);
+      ++request_count;
     }
-    session.print_outcome(json::object{{"file_count", file_count}},
-                          fmt::format("Cancelled {} with {}", format_count(std::ssize(request_ids), "request"),
-                                      format_count(file_count, "file")));
-    return {};
+    Status status = progress.report_outcome();
+    session.print_outcome(
+        json::object{{"file_count", file_count}},
+        fmt::format("Cancelled {} with {}", format_count(request_count, "request"), format_count(file_count, "file")));
+    return status;
   };
   commands.add_command(queue, "cancel", "Cancel stage requests of any user, and drop their pins", cancel_requests)
       .add_option("REQUEST_ID", request_ids)

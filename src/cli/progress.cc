@@ -27,9 +27,10 @@ Error add_subject(std::string_view subject, Error error) {
   return error;
 }
 
-Progress::Progress(int64_t total_file_count, int64_t total_bytes)
+Progress::Progress(int64_t total_file_count, int64_t total_bytes, const char* noun)
     : total_file_count_(total_file_count),
       total_bytes_(total_bytes),
+      noun_(noun),
       started_at_s_(get_monotonic_s()),
       is_terminal_(isatty(STDERR_FILENO) != 0) {
   if (is_terminal_) drawing_thread_ = run_periodically(kDrawIntervalS, [this](const std::stop_token&) { draw_bar(); });
@@ -51,7 +52,7 @@ void Progress::add_failure(std::string_view subject, const Error& error) {
 Status Progress::report_outcome() {
   erase_bar();
   if (!worst_error_) return {};
-  return make_error(worst_error_->code, "{} of {} failed", failure_count_, format_count(total_file_count_, "file"));
+  return make_error(worst_error_->code, "{} of {} failed", failure_count_, format_count(total_file_count_, noun_));
 }
 
 double Progress::get_elapsed_s() const { return get_monotonic_s() - started_at_s_; }

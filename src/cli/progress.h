@@ -17,7 +17,8 @@ Error add_subject(std::string_view subject, Error error);
 // Thread-safe. Draws a progress bar on standard error while it exists, if that is a terminal.
 class Progress {
  public:
-  Progress(int64_t total_file_count, int64_t total_bytes);
+  // `noun` names the items in the outcome.
+  Progress(int64_t total_file_count, int64_t total_bytes, const char* noun = "file");
   ~Progress() { erase_bar(); }
 
   // `byte_count` is negative when a transfer restarts.
@@ -41,6 +42,7 @@ class Progress {
 
   const int64_t total_file_count_;
   const int64_t total_bytes_;
+  const char* const noun_;
   const double started_at_s_;
   const bool is_terminal_;
   std::atomic<int64_t> completed_bytes_ = 0;

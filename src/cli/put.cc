@@ -20,6 +20,7 @@ struct LocalFile {
   fs::path local_path;
   std::string path;
   int64_t size = 0;
+  Status scan_status;  // An error if the archive cannot hold this entry.
 };
 
 struct LocalTree {
@@ -27,8 +28,8 @@ struct LocalTree {
   std::vector<std::string> empty_directories;
 };
 
-// Follows links to files. Anything else that the archive cannot hold is an error before the first upload.
-void add_to_tree(const fs::directory_entry& entry, const std::string& path, bool is_root, LocalTree& tree) {
+// Follows links to files. Anything else that the archive cannot hold fails alone; only the root throws.
+void add_to_tree(const fs::directory_entry& entry, const std::string& path, bool is_root, LocalTree& tree) try {
   const auto reject = [&](const std::string& reason) {
     throw std::runtime_error(fmt::format("{}: {}", entry.path().string(), reason));
   };
@@ -43,6 +44,9 @@ void add_to_tree(const fs::directory_entry& entry, const std::string& path, bool
   } else {
     reject(entry.exists() ? "neither a regular file, a link to one, nor a directory" : "no such file or directory");
   }
+} catch (const std::runtime_error& error) {
+  if (is_root) throw;
+  tree.files.push_back({entry.path(), path, 0, make_error(ErrorCode::invalid_argument, "{}", error.what())});
 }
 
 Result<LocalTree> scan_local_tree(const fs::path& root, const std::string& path) try {
@@ -151,14 +155,20 @@ Status put_files(const Session& session, const TransferOptions& options) {
   const Status outcome = run_in_parallel(tree.files.size(), options.job_count, [&](size_t index) {
     const LocalFile& file = tree.files[index];
     const client::CallOptions call_options = session.make_transfer_options(batch.get_progress(), file.size);
-    return batch.run_transfer(file.path, file.size, [&](const auto& set_offset) {
+    return batch.run_transfer(file.path, file.size, [&](const auto& set_offset) -> Result<bool> {
+      FTA_TRY(file.scan_status);
       return upload_file(session.client, file, options.may_replace, skips_identical, call_options, set_offset);
     });
   });
-  FTA_TRY(batch.print_summary("Uploaded", outcome));
-  FTA_TRY(run_in_parallel(tree.empty_directories.size(), kMetadataThreadCount, [&](size_t index) {
-    return make_directories(session.client, tree.empty_directories[index]);
-  }));
+  const auto make_empty_directory = [&](size_t index) -> Status {
+    Status status = make_directories(session.client, tree.empty_directories[index]);
+    if (status || status.error().is_retryable()) return status;
+    batch.get_progress().add_failure(tree.empty_directories[index], status.error());
+    return {};
+  };
+  FTA_TRY(batch.print_summary("Uploaded", outcome.and_then([&] {
+    return run_in_parallel(tree.empty_directories.size(), kMetadataThreadCount, make_empty_directory);
+  })));
   return options.waits_for_archive ? wait_for_archive(session, tree.files) : Status();
 }
 

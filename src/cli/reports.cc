@@ -47,6 +47,19 @@ std::string format_status(const catalog::ClusterStatus& status) {
   return text;
 }
 
+// Prints every page of `listing`, whose member `cursor` takes the `key` of the previous page's last row.
+template <class Listing>
+Status print_pages(const Session& session, Listing listing, auto cursor, auto key) {
+  using Row = typename Listing::Response::value_type;
+  std::vector<Row> rows;
+  while (true) {
+    const auto page = FTA_TRY(session.client.call_admin(listing));
+    rows.insert(rows.end(), page.begin(), page.end());
+    if (std::ssize(page) < listing.limit) return session.print_rows<Row>(rows);
+    listing.*cursor = page.back().*key;
+  }
+}
+
 }  // namespace
 
 Status show_status(const Session& session) {
@@ -80,13 +93,12 @@ Status explain_file(const Session& session, const std::string& path) {
 }
 
 Status list_tapes(const Session& session, catalog::DescribeTapes filter) {
-  std::vector<catalog::TapeRow> rows;
-  while (true) {
-    const auto page = FTA_TRY(session.client.call_admin(filter));
-    rows.insert(rows.end(), page.begin(), page.end());
-    if (std::ssize(page) < filter.limit) return session.print_rows<catalog::TapeRow>(rows);
-    filter.after_tape_id = page.back().tape_id;
-  }
+  return print_pages(session, std::move(filter), &catalog::DescribeTapes::after_tape_id, &catalog::TapeRow::tape_id);
+}
+
+Status list_lost_files(const Session& session) {
+  return print_pages(session, catalog::ListLostFiles{}, &catalog::ListLostFiles::after_file_id,
+                     &catalog::LostFile::file_id);
 }
 
 Status list_nodes(const Session& session) {

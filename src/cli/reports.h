@@ -1,4 +1,4 @@
-// `fta status`, `audit`, `explain`, `tape ls` and `node ls`.
+// `fta status`, `audit`, `explain`, `lost`, `tape ls` and `node ls`.
 #pragma once
 
 #include "cli/session.h"
@@ -12,6 +12,7 @@ Status run_audit(const Session& session, bool is_deep);
 
 Status explain_file(const Session& session, const std::string& path);
 Status list_tapes(const Session& session, catalog::DescribeTapes filter);
+Status list_lost_files(const Session& session);
 Status list_nodes(const Session& session);
 
 }  // namespace fta::cli

@@ -11,14 +11,25 @@ namespace {
 using catalog::StageState;
 
 // Directories among the arguments are expanded. Listed paths are not looked up, because a list can have millions.
-Result<std::vector<std::string>> select_files(client::Client& client, const PathSelection& selection) {
+// Reports each argument that cannot be listed, and sets `outcome` to their failure.
+Result<std::vector<std::string>> select_files(client::Client& client, const PathSelection& selection, Status& outcome) {
   std::vector<std::string> paths = FTA_TRY(read_path_list(selection.list_file));
+  Progress progress(std::ssize(selection.paths), 0, "path");
   for (const std::string& root : selection.paths) {
-    RemoteTree tree = FTA_TRY(list_tree(client, root, FTA_TRY(client.get_entry(root))));
-    for (RemoteFile& file : tree.files) {
+    auto tree =
+        client.get_entry(root).and_then([&](const catalog::Entry& entry) { return list_tree(client, root, entry); });
+    if (!tree) {
+      if (tree.error().is_retryable() || tree.error().code == ErrorCode::unauthenticated)
+        return tl::unexpected(tree.error());
+      progress.add_failure(root, tree.error());
+      continue;
+    }
+    progress.add_files();
+    for (RemoteFile& file : tree->files) {
       if (file.size > 0) paths.push_back(std::move(file.path));
     }
   }
+  outcome = progress.report_outcome();
   sort_and_deduplicate(paths);
   return paths;
 }
@@ -79,10 +90,19 @@ Status wait_for_recalls(const Session& session, const std::vector<std::string>& 
 Status stage_files(const Session& session, const StageOptions& options) {
   std::vector<std::string> request_ids;
   int64_t file_count = 0;
+  Status outcome;  // Of the paths that are in no request.
   if (options.request_id.empty()) {
-    const auto paths = FTA_TRY(select_files(session.client, options));
-    file_count = std::ssize(paths);
-    FTA_TRY(submit_stage_requests(session.client, paths, options.pin_lifetime_s, request_ids));
+    const auto paths = FTA_TRY(select_files(session.client, options, outcome));
+    for (const auto part : client::split_paths(paths)) {
+      auto request_id = session.client.stage_files(part, options.pin_lifetime_s);
+      if (!request_id && request_id.error().code == ErrorCode::permission_denied) {  // For each path of this part.
+        outcome = tl::unexpected(request_id.error());
+        continue;
+      }
+      request_ids.push_back(FTA_TRY(std::move(request_id)));
+      file_count += std::ssize(part);
+    }
+    if (file_count == 0) FTA_TRY(outcome);
   } else {
     request_ids = {options.request_id};
     file_count = std::ssize(FTA_TRY(session.client.poll_stage_request(options.request_id)));
@@ -92,7 +112,7 @@ Status stage_files(const Session& session, const StageOptions& options) {
                                         : fmt::format("Staging {} in request {}", format_count(file_count, "file"),
                                                       boost::join(request_ids, " ")));
   std::fflush(stdout);
-  if (options.returns_at_once || file_count == 0) return {};
+  if (options.returns_at_once || file_count == 0) return outcome;
   Progress progress(file_count, 0);
   FTA_TRY(wait_for_recalls(session, request_ids, progress, [&](const std::string&, const auto& paths) -> Status {
     progress.add_files(std::ssize(paths));
@@ -102,17 +122,22 @@ Status stage_files(const Session& session, const StageOptions& options) {
   if (!session.is_json)
     fmt::print("{} online and pinned until `fta release` or the end of the pin lifetime\n",
                format_count(file_count, "file"));
-  return {};
+  return outcome;
 }
 
 Status release_files(const Session& session, const StageOptions& options) {
   if (options.paths.empty() && options.list_file.empty())
     return session.client.delete_stage_request(options.request_id);
-  const auto paths = FTA_TRY(select_files(session.client, options));
-  FTA_TRY(session.client.release_files(options.request_id, paths));
-  session.print_outcome(json::object{{"file_count", paths.size()}},
-                        "Released " + format_count(std::ssize(paths), "file"));
-  return {};
+  Status outcome;
+  const auto paths = FTA_TRY(select_files(session.client, options, outcome));
+  if (paths.empty()) FTA_TRY(outcome);
+  const ReleaseOutcome release = FTA_TRY(session.client.try_release_files(options.request_id, paths));
+  Progress progress(std::ssize(paths), 0);
+  for (const PathFailure& failure : release.failed) progress.add_failure(failure.path, {failure.code, failure.error});
+  if (Status status = progress.report_outcome(); !status) outcome = status;
+  const int64_t file_count = std::ssize(paths) - std::ssize(release.failed);
+  session.print_outcome(json::object{{"file_count", file_count}}, "Released " + format_count(file_count, "file"));
+  return outcome;
 }
 
 }  // namespace fta::cli

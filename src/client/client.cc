@@ -52,6 +52,24 @@ json::value make_path_list(std::span<const std::string> paths) {
   return json::object{{"paths", std::move(escaped_paths)}};
 }
 
+// Adds the failures of a request for `paths` to `failures`. The server refuses a request if each of its paths fails,
+// which must not keep the next request of a long list from being sent.
+template <class Outcome>
+Result<Outcome> collect_failures(Result<Outcome> outcome, std::span<const std::string> paths,
+                                 std::vector<PathFailure>& failures) {
+  if (outcome) {
+    for (const auto& [path, code, message] : outcome->failed) failures.push_back({unescape_path(path), code, message});
+    return outcome;
+  }
+  const Error& error = outcome.error();
+  if (error.code != ErrorCode::permission_denied && error.code != ErrorCode::protected_directory) return outcome;
+  for (const std::string& path : paths) {
+    failures.push_back(
+        {path, error.code, &path == paths.data() ? error.message : "the server refused each path of its request"});
+  }
+  return Outcome{};
+}
+
 template <class T>
 Result<T> parse_upper_case_enum(const std::string& name) {
   return from_json<T>(json::value(boost::to_lower_copy(name)));
@@ -150,7 +168,8 @@ Status Client::delete_entry(const std::string& path, bool is_recursive, const Ca
 Result<DeleteOutcome> Client::delete_files(std::span<const std::string> paths, const CallOptions& options) {
   DeleteOutcome total;
   for (const auto part : split_paths(paths)) {
-    const auto outcome = FTA_TRY(call<DeleteOutcome>("/api/v1/delete", make_path_list(part), options));
+    const auto outcome = FTA_TRY(
+        collect_failures(call<DeleteOutcome>("/api/v1/delete", make_path_list(part), options), part, total.failed));
     total.deleted_count += outcome.deleted_count;
     for (const std::string& path : outcome.not_found) total.not_found.push_back(unescape_path(path));
   }
@@ -193,11 +212,21 @@ Status Client::delete_stage_request(const std::string& request_id, const CallOpt
   });
 }
 
+Result<ReleaseOutcome> Client::try_release_files(const std::string& request_id, std::span<const std::string> paths,
+                                                 const CallOptions& options) {
+  const std::string target = "/api/v1/release/" + (request_id.empty() ? "none" : http::encode_component(request_id));
+  ReleaseOutcome total;
+  for (const auto part : split_paths(paths)) {
+    FTA_TRY(collect_failures(call<ReleaseOutcome>(target, make_path_list(part), options), part, total.failed));
+  }
+  return total;
+}
+
 Status Client::release_files(const std::string& request_id, std::span<const std::string> paths,
                              const CallOptions& options) {
-  const std::string target = "/api/v1/release/" + (request_id.empty() ? "none" : http::encode_component(request_id));
-  for (const auto part : split_paths(paths)) FTA_TRY(call<json::value>(target, make_path_list(part), options));
-  return {};
+  const ReleaseOutcome outcome = FTA_TRY(try_release_files(request_id, paths, options));
+  if (outcome.failed.empty()) return {};
+  return make_error(outcome.failed.front().code, "{}", outcome.failed.front().error);
 }
 
 Result<std::vector<std::optional<catalog::Locality>>> Client::get_localities(std::span<const std::string> paths,

@@ -97,7 +97,7 @@ class Client {
   Status move_entry(const std::string& source, const std::string& destination, bool may_replace,
                     const CallOptions& options = {});
   Status delete_entry(const std::string& path, bool is_recursive, const CallOptions& options = {});
-  // Each request of up to kMaxBulkPaths is atomic; a longer list takes several.
+  // Each request of up to kMaxBulkPaths is atomic; a longer list takes several. A refused path fails alone.
   Result<DeleteOutcome> delete_files(std::span<const std::string> paths, const CallOptions& options = {});
 
   // Returns the request id. Takes one part of split_paths; the other calls split a longer list.
@@ -108,6 +108,9 @@ class Client {
                                                              const CallOptions& options = {});
   Status delete_stage_request(const std::string& request_id, const CallOptions& options = {});
   // With an empty `request_id`, drops all the caller's pins on the files and evicts them where P4 allows.
+  Result<ReleaseOutcome> try_release_files(const std::string& request_id, std::span<const std::string> paths,
+                                           const CallOptions& options = {});
+  // The same, but returns the first path's failure as an error.
   Status release_files(const std::string& request_id, std::span<const std::string> paths,
                        const CallOptions& options = {});
   // In the order of `paths`; empty for a path that is not a file.
@@ -118,9 +121,9 @@ class Client {
   Result<catalog::ClusterStatus> get_status(const CallOptions& options = {});
   Result<AuditOutcome> run_audit(bool is_deep, const CallOptions& options = {});
   // For the operations of catalog/admin_operations.h.
-  template <class Operation>
-  Result<typename Operation::Response> call_admin(const Operation& operation, const CallOptions& options = {}) {
-    return call<typename Operation::Response>(std::string("/api/admin/") + Operation::kFunction, operation, options);
+  template <class Operation, class Response = typename Operation::Response>
+  Result<Response> call_admin(const Operation& operation, const CallOptions& options = {}) {
+    return call<Response>(std::string("/api/admin/") + Operation::kFunction, operation, options);
   }
 
   // Posts `request` as JSON to `target`, and converts the answer.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/fields.h"
+#include "common/result.h"
 
 namespace fta {
 
@@ -28,10 +29,38 @@ inline constexpr double kAuditTimeoutS = 7 * 86'400;
 // seconds.
 inline constexpr std::string_view kDriveSecondsPrefix = "drive_s.";
 
+// An item of a bulk call that failed alone.
+struct PathFailure {
+  std::string path;
+  ErrorCode code = ErrorCode::internal;
+  std::string error;
+  FTA_FIELDS(PathFailure, path, code, error)
+};
+
+struct ReleaseOutcome {
+  std::vector<PathFailure> failed;
+  FTA_FIELDS(ReleaseOutcome, failed)
+};
+
 struct DeleteOutcome {
   int64_t deleted_count = 0;
   std::vector<std::string> not_found;
-  FTA_FIELDS(DeleteOutcome, deleted_count, not_found)
+  std::vector<PathFailure> failed;
+  FTA_FIELDS(DeleteOutcome, deleted_count, not_found, failed)
+};
+
+struct NameFailure {
+  std::string name;
+  ErrorCode code = ErrorCode::internal;
+  std::string error;
+  FTA_FIELDS(NameFailure, name, code, error)
+};
+
+// Of an operator's call that changes a list of drives, tapes or nodes.
+struct NameListOutcome {
+  int64_t item_count = 0;
+  std::vector<NameFailure> failed;
+  FTA_FIELDS(NameListOutcome, item_count, failed)
 };
 
 }  // namespace fta

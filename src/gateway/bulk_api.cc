@@ -2,7 +2,6 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "common/api.h"
 #include "common/fault_point.h"
 #include "gateway/path_lists.h"
 #include "gateway/stage_requests.h"
@@ -11,37 +10,35 @@ namespace fta::gateway {
 namespace {
 
 Status delete_files(const Call& call) {
-  const std::vector<std::string> texts = FTA_TRY(read_path_list(call, UnknownMembers::reject));
-  const catalog::DeleteFiles operation{FTA_TRY(call.get_identity()),
-                                       FTA_TRY(authorize_paths(call, texts, auth::Permission::modify))};
+  PathList list = FTA_TRY(read_path_list(call, auth::Permission::modify, UnknownMembers::reject));
+  const catalog::DeleteFiles operation{FTA_TRY(call.get_identity()), std::move(list.paths)};
   FTA_FAULT_POINT("delete.before_bulk_commit");
   const catalog::DeleteFilesOutcome outcome = FTA_TRY(call.gateway.get_catalog().call(operation));
   FTA_FAULT_POINT("delete.after_bulk_commit");
-  DeleteOutcome response{outcome.deleted_count};
-  for (const int64_t index : outcome.not_found_indexes) response.not_found.push_back(texts.at(index));
-  return call.exchange.respond_json(response);
+  json::array not_found;
+  for (const int64_t index : outcome.not_found_indexes) not_found.emplace_back(list.texts[list.text_indexes.at(index)]);
+  for (const int64_t index : outcome.protected_indexes) {
+    list.errors[list.text_indexes.at(index)] = {
+        ErrorCode::protected_directory,
+        fmt::format("{} is in a directory that an operator has protected", operation.paths.at(index))};
+  }
+  json::object response{{"deleted_count", outcome.deleted_count}};
+  response["not_found"] = std::move(not_found);
+  return respond_with_failures(call, std::move(response), list,
+                               outcome.deleted_count > 0 || !outcome.not_found_indexes.empty());
 }
 
 Status report_localities(const Call& call) {
   if (!call.principal.has_permission_anywhere(auth::Permission::poll)) {
     return make_error(ErrorCode::permission_denied, "the token has no storage scope");
   }
+  const PathList list = FTA_TRY(read_path_list(call, auth::Permission::poll));
   json::array entries;
-  std::vector<std::string> paths;
-  std::vector<size_t> entry_indexes;  // Of each of `paths`.
-  for (const std::string& text : FTA_TRY(read_path_list(call))) {
-    json::object entry{{"path", text}};
-    if (auto path = authorize_path(call, text, auth::Permission::poll)) {
-      paths.push_back(std::move(*path));
-      entry_indexes.push_back(entries.size());
-    } else {
-      entry["error"] = path.error().message;
-    }
-    entries.push_back(std::move(entry));
-  }
-  const auto localities = FTA_TRY(get_localities(call, paths));
-  for (size_t index = 0; index < paths.size(); ++index) {
-    json::object& entry = entries[entry_indexes[index]].get_object();
+  for (const std::string& text : list.texts) entries.push_back(json::object{{"path", text}});
+  for (const auto& [index, error] : list.errors) entries[index].get_object()["error"] = error.message;
+  const auto localities = FTA_TRY(get_localities(call, list.paths));
+  for (size_t index = 0; index < list.paths.size(); ++index) {
+    json::object& entry = entries[list.text_indexes[index]].get_object();
     if (const auto locality = localities[index].locality) {
       entry["locality"] = boost::to_upper_copy(std::string(get_name(*locality)));
     } else {

@@ -1,6 +1,8 @@
 // Request bodies that list paths.
 #pragma once
 
+#include <map>
+
 #include "gateway/call.h"
 
 namespace fta::gateway {
@@ -10,17 +12,27 @@ inline constexpr size_t kPartPathCount = 4000;
 
 enum class UnknownMembers { ignore, reject };
 
-// Returns the paths of a {"paths": [...]} body as the client spelled them. Only FTA's own calls reject other members:
-// clients of the Tape REST API may send them.
-Result<std::vector<std::string>> read_path_list(const Call& call,
-                                                UnknownMembers unknown_members = UnknownMembers::ignore);
+// The items of a {"paths": [...]} body. A bad item fails alone.
+struct PathList {
+  std::vector<std::string> texts;    // Each item as the client spelled it; as JSON if it is not a string.
+  std::map<size_t, Error> errors;    // By index into `texts`.
+  std::vector<std::string> paths;    // The canonical paths of the items that are well-formed and in scope.
+  std::vector<size_t> text_indexes;  // Of each of `paths`.
+};
+
+// Only FTA's own calls reject other members of the body: clients of the Tape REST API may send them.
+Result<PathList> read_path_list(const Call& call, auth::Permission permission,
+                                UnknownMembers unknown_members = UnknownMembers::ignore);
+
+// Sends `response`, with the member "failed" if `list` has errors. Without has_accepted_item, returns the first of them
+// instead, so that a client that reads only the status notices.
+Status respond_with_failures(const Call& call, json::object response, const PathList& list, bool has_accepted_item);
+
+// Returns a string's value, and the JSON of any other item.
+std::string get_item_text(const json::value& item);
 
 // Returns the canonical form of `text` (see parse_json_path), if the caller has `permission` on it.
 Result<std::string> authorize_path(const Call& call, std::string_view text, auth::Permission permission);
-
-// Like authorize_path, for a request that fails as a whole.
-Result<std::vector<std::string>> authorize_paths(const Call& call, const std::vector<std::string>& texts,
-                                                 auth::Permission permission);
 
 // Calls `process` for consecutive parts of up to kPartPathCount items, several at once. Stops at the first error.
 Status process_in_parts(size_t item_count, const std::function<Status(size_t begin, size_t end)>& process);

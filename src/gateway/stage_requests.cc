@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/locale/encoding_utf.hpp>
 
 #include "catalog/stage_operations.h"
 #include "common/clock.h"
@@ -15,17 +16,13 @@ namespace fta::gateway {
 namespace {
 
 constexpr size_t kMaxStageFileCount = 1'000'000;
+constexpr char kEncodedSpellingPrefix = '\x01';
 
 // The member names are those of the Tape REST API.
 struct RequestedFile {
   std::string path;
   std::optional<std::string> diskLifetime;
   FTA_FIELDS(RequestedFile, path, diskLifetime)
-};
-
-struct StageBody {
-  std::vector<RequestedFile> files;
-  FTA_FIELDS(StageBody, files)
 };
 
 Status require_stage_scope(const Call& call) {
@@ -40,31 +37,41 @@ Result<std::string> get_request_owner(const Call& call) {
   return call.principal.subject;
 }
 
-// Returns the key of `text` in a request. A malformed path is a member too, so that a poll can report its failure.
-Result<std::string> get_member_key(const std::string& text) {
-  auto path = parse_json_path(text);
-  if (path || text.empty() || text.size() > kMaxPathBytes || !is_printable_text(text)) return path;
-  return "invalid:" + text;
+// The catalog cannot store NUL, and takes an empty spelling for the canonical one, so such text is stored as JSON.
+std::string encode_spelling(const std::string& text) {
+  return !text.empty() && is_printable_text(text) ? text : kEncodedSpellingPrefix + format_json(text);
 }
 
-// A path that is malformed or out of scope fails alone, since FTS fails a whole batch when its submission fails.
-Result<catalog::StageTarget> make_stage_target(const Call& call, RequestedFile file) {
+std::string decode_spelling(const std::string& spelling) {
+  if (!spelling.starts_with(kEncodedSpellingPrefix)) return spelling;
+  return parse_json<std::string>(spelling.substr(1)).value_or(spelling);
+}
+
+// Returns the key of `text` in a request. A malformed path is a member too, so that a poll can report its failure.
+std::string get_member_key(const std::string& text) {
+  auto path = parse_json_path(text);
+  return path ? std::move(*path) : "invalid:" + encode_spelling(text);
+}
+
+Result<catalog::StageTarget> parse_stage_target(const Call& call, const json::value& item) {
   const Settings& settings = call.gateway.get_settings();
+  const RequestedFile file = FTA_TRY(from_json<RequestedFile>(item));
   catalog::StageTarget target{.pin_lifetime_s = settings.pin_lifetime_s};
+  target.path = FTA_TRY(authorize_path(call, file.path, auth::Permission::stage));
   if (file.diskLifetime) {
     target.pin_lifetime_s = std::min(FTA_TRY(parse_duration_s(*file.diskLifetime)), settings.max_pin_lifetime_s);
   }
-  if (auto path = authorize_path(call, file.path, auth::Permission::stage)) {
-    target.path = std::move(*path);
-  } else {
-    target.path = FTA_TRY(get_member_key(file.path));
-    target.error = path.error().message;
-  }
-  if (file.path != target.path) target.requested_path = std::move(file.path);
   return target;
 }
 
-// Sorts `targets`, and leaves one for each path, with all its spellings and its longest pin lifetime.
+// Returns the text under which polls report `item`.
+std::string get_requested_path(const json::value& item) {
+  const json::value* path = item.is_object() ? item.get_object().if_contains("path") : nullptr;
+  return get_item_text(path != nullptr ? *path : item);
+}
+
+// Sorts `targets`, and leaves one for each path, with all its spellings and its longest pin lifetime. It fails
+// only if all the repeats do.
 void merge_repeats(std::vector<catalog::StageTarget>& targets) {
   std::ranges::sort(targets, {}, [](const auto& target) { return std::tie(target.path, target.requested_path); });
   size_t last_index = 0;
@@ -76,6 +83,7 @@ void merge_repeats(std::vector<catalog::StageTarget>& targets) {
       continue;
     }
     merged.pin_lifetime_s = std::max(merged.pin_lifetime_s, target.pin_lifetime_s);
+    if (target.error.empty()) merged.error.clear();
     auto& spellings = merged.other_spellings;
     if (target.requested_path == (spellings ? spellings->back() : merged.requested_path)) continue;
     (spellings ? *spellings : spellings.emplace()).push_back(std::move(target.requested_path));
@@ -84,24 +92,34 @@ void merge_repeats(std::vector<catalog::StageTarget>& targets) {
 }
 
 // Returns the targets in path order without repeats, so that concurrent parts share no file and few directories.
+// A bad item fails alone, since FTS fails a whole batch when its submission fails.
 Result<std::vector<catalog::StageTarget>> read_stage_targets(const Call& call) {
-  StageBody body = FTA_TRY(call.exchange.read_json<StageBody>());
-  if (body.files.empty()) return make_error(ErrorCode::invalid_argument, "the body has no non-empty \"files\" array");
-  if (body.files.size() > kMaxStageFileCount) {
-    return make_error(ErrorCode::too_large, "files has {} entries; the limit is {}", body.files.size(),
-                      kMaxStageFileCount);
+  const json::value body = FTA_TRY(call.exchange.read_json());
+  const json::value* member = body.is_object() ? body.get_object().if_contains("files") : nullptr;
+  const json::array* items = member != nullptr ? member->if_array() : nullptr;
+  if (items == nullptr || items->empty()) {
+    return make_error(ErrorCode::invalid_argument, "expected an object with a non-empty \"files\" array");
+  }
+  if (items->size() > kMaxStageFileCount) {
+    return make_error(ErrorCode::too_large, "files has {} entries; the limit is {}", items->size(), kMaxStageFileCount);
   }
   std::vector<catalog::StageTarget> targets;
-  targets.reserve(body.files.size());
-  for (RequestedFile& file : body.files) {
-    auto target = make_stage_target(call, std::move(file));
-    if (!target) return make_error(target.error().code, "files[{}]: {}", targets.size(), target.error().message);
-    targets.push_back(std::move(*target));
+  targets.reserve(items->size());
+  std::optional<Error> first_error;
+  for (const json::value& item : *items) {
+    const std::string text = get_requested_path(item);
+    if (auto target = parse_stage_target(call, item)) {
+      targets.push_back(std::move(*target));
+    } else {
+      if (!first_error) first_error = target.error();
+      // A message that quotes a truncated value can end within a character, and the catalog stores only UTF-8.
+      targets.push_back(
+          {.path = get_member_key(text), .error = boost::locale::conv::utf_to_utf<char>(target.error().message)});
+    }
+    if (text != targets.back().path) targets.back().requested_path = encode_spelling(text);
   }
-  if (std::ranges::none_of(targets, &std::string::empty, &catalog::StageTarget::error)) {
-    const catalog::StageTarget& first = targets.front();
-    const auto code = first.path.starts_with('/') ? ErrorCode::permission_denied : ErrorCode::invalid_argument;
-    return make_error(code, "files[0]: {}", first.error);
+  if (first_error && std::ranges::none_of(targets, &std::string::empty, &catalog::StageTarget::error)) {
+    return make_error(first_error->code, "files[0]: {}", targets.front().error);
   }
   merge_repeats(targets);
   return targets;
@@ -114,7 +132,8 @@ Status remove_request(catalog::Catalog& catalog, const catalog::DeleteStageReque
 }
 
 std::string format_stage_file(const catalog::StageFile& file, int64_t started_at_s) {
-  json::object object{{"path", file.path}, {"state", boost::to_upper_copy(std::string(get_name(file.state)))}};
+  json::object object{{"path", decode_spelling(file.path)},
+                      {"state", boost::to_upper_copy(std::string(get_name(file.state)))}};
   if (file.finished_at_s) {
     object["startedAt"] = started_at_s;
     object["finishedAt"] = static_cast<int64_t>(*file.finished_at_s);
@@ -123,7 +142,7 @@ std::string format_stage_file(const catalog::StageFile& file, int64_t started_at
   if (file.state == catalog::StageState::failed) object["error"] = file.error;
   std::string entries = json::serialize(object);
   for (const std::string& spelling : file.other_spellings) {
-    object["path"] = spelling;
+    object["path"] = decode_spelling(spelling);
     entries += "," + json::serialize(object);
   }
   return entries;
@@ -201,8 +220,10 @@ Status poll_stage_request(const Call& call, const std::string& request_id) {
 }
 
 Status cancel_stage_files(const Call& call, const std::string& request_id) {
-  catalog::CancelStageFiles operation{request_id, FTA_TRY(get_request_owner(call)), FTA_TRY(read_path_list(call))};
-  for (std::string& path : operation.paths) path = FTA_TRY(get_member_key(path));
+  catalog::CancelStageFiles operation{request_id, FTA_TRY(get_request_owner(call))};
+  // The caller owns the request, so it may name any member, also one that has failed.
+  const PathList list = FTA_TRY(read_path_list(call, auth::Permission::stage));
+  for (const std::string& text : list.texts) operation.paths.push_back(get_member_key(text));
   FTA_TRY(call.gateway.get_catalog().call(operation));
   return call.exchange.respond_json(catalog::Empty{});
 }
@@ -214,7 +235,8 @@ Status delete_stage_request(const Call& call, const std::string& request_id) {
 
 Status release_files(const Call& call, const std::string& request_id) {
   FTA_TRY(require_stage_scope(call));
-  const auto paths = FTA_TRY(authorize_paths(call, FTA_TRY(read_path_list(call)), auth::Permission::stage));
+  const PathList list = FTA_TRY(read_path_list(call, auth::Permission::stage));
+  const std::vector<std::string>& paths = list.paths;
   std::atomic<int64_t> evicting_count = 0;
   FTA_TRY(process_in_parts(paths.size(), [&](size_t begin, size_t end) -> Status {
     const catalog::ReleaseFiles part{request_id, call.principal.subject, {paths.begin() + begin, paths.begin() + end}};
@@ -222,7 +244,7 @@ Status release_files(const Call& call, const std::string& request_id) {
     return {};
   }));
   if (evicting_count > 0) FTA_TRY(wait_for_eviction(call, paths));
-  return call.exchange.respond_json(catalog::Empty{});
+  return respond_with_failures(call, {}, list, !paths.empty());
 }
 
 }  // namespace fta::gateway

@@ -55,3 +55,59 @@ def test_clock_step_neither_ends_nor_extends_a_pin(catalog, step_s):
     assert count_pins() == 1
     catalog.query("UPDATE scheduler_state SET uptime_s = uptime_s + (SELECT pin_lifetime_s FROM stage_files)")
     assert count_pins() == 0
+
+
+def archive_files(catalog, file_count):
+    """Returns the ids of files that are only on tape, by path."""
+    file_ids = {f"/{index}": catalog.put(f"/{index}") for index in range(file_count)}
+    catalog.archive()
+    catalog.evict_all()
+    return file_ids
+
+
+def count_pins_by_user(catalog):
+    catalog.maintain()
+    return dict(catalog.query("SELECT user_name, count(pin_expires_at_s) FROM stage_files GROUP BY 1"))
+
+
+def test_recalls_stop_at_the_limit_and_resume_after_a_release(catalog):
+    file_ids = archive_files(catalog, 12)
+    catalog.set_pin_limit(1050)
+    request_id = catalog.stage(*file_ids)
+    mount = catalog.mount(catalog.get_value("SELECT tape_id FROM recall_jobs"), "read")
+    job_request = {"mount_id": mount["mount_id"], "start_position": 0, "limit": 100}
+    for file_id in list(file_ids.values())[:10]:
+        catalog.publish(file_id)
+    assert count_pins_by_user(catalog) == {"user": 9}
+    assert catalog.require("get_recall_jobs", **job_request) == []
+    catalog.require("release_files", request_id=request_id, user="user", paths=["/0", "/1"])
+    assert count_pins_by_user(catalog) == {"user": 8}
+    assert len(catalog.require("get_recall_jobs", **job_request)) == 2
+
+
+def test_pin_of_another_user_does_not_raise_the_limit(catalog):
+    file_ids = archive_files(catalog, 10)
+    catalog.set_pin_limit(1000)
+    catalog.stage(*file_ids)
+    catalog.require("stage_files", **catalog.build_stage("/9") | {"user": "other"})
+    for file_id in file_ids.values():
+        catalog.publish(file_id)
+    assert count_pins_by_user(catalog) == {"user": 9, "other": 1}
+
+
+def test_two_users_leave_space_on_one_node_for_a_third(catalog):
+    file_ids = archive_files(catalog, 6)
+    catalog.require("send_heartbeat", **catalog.buffers[1], report={"buffer": {"recall_limit_bytes": 390}})
+    catalog.set_pin_limit(390)
+    for index, (path, file_id) in enumerate(file_ids.items()):
+        catalog.require("stage_files", **catalog.build_stage(path) | {"user": "first" if index < 3 else "second"})
+        catalog.publish(file_id, index % 2)
+    assert count_pins_by_user(catalog) == {"first": 3, "second": 2}
+
+
+def test_node_reports_decide_above_a_thousand_pins(catalog):
+    def leaves_space(held_bytes):
+        catalog.require("send_heartbeat", **catalog.buffers[0],
+                        report={"buffer": {"recall_limit_bytes": 1000, "recall_bytes": held_bytes}})
+        return catalog.get_value("SELECT leaves_recall_space('{}', 1001, 100)")
+    assert leaves_space(900) and not leaves_space(901)

@@ -156,14 +156,6 @@ def test_empty_option_value_is_a_usage_error(shared_cluster, arguments):
     assert result.returncode == 2 and "the value is empty" in result.stderr
 
 
-def test_put_rejects_a_tree_that_it_cannot_store_completely(shared_cluster, tmp_path):
-    write_tree(tmp_path, {"file": 1})
-    os.mkfifo(tmp_path / "pipe")
-    result = shared_cluster.run_fta("put", "-r", tmp_path, "/rejected", check=False)
-    assert result.returncode == 1 and "pipe" in result.stderr
-    assert shared_cluster.get("/rejected/file").status_code == 404
-
-
 def test_get_never_replaces_a_special_file(shared_cluster, tmp_path):
     shared_cluster.write_file("/special/file", b"x")
     os.mkfifo(tmp_path / "pipe")

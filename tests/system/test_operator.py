@@ -264,8 +264,7 @@ def test_unknown_member_or_missing_state_changes_nothing(shared_cluster, directo
 
 
 def test_unknown_name_changes_nothing(shared_cluster):
-    drive_name = shared_cluster.run_fta_json("drive", "ls")[0]["name"]
-    assert 'no drive named "x\'; --"' in get_failure(shared_cluster, "drive", "down", drive_name, "x'; --")
+    assert 'no drive named "x\'; --"' in get_failure(shared_cluster, "drive", "down", "x'; --")
     assert {drive["state"] for drive in shared_cluster.run_fta_json("drive", "ls")} == {"up"}
     assert "no tape named" in get_failure(shared_cluster, "tape", "repack", "missing")
     assert "no library named" in get_failure(shared_cluster, "tape", "add", "--library=missing", "--count=1")

@@ -87,7 +87,7 @@ def test_request_belongs_to_its_creator_and_its_scope(shared_cluster, directory)
             check_problem(shared_cluster.post_paths(api_path, [path], token=token), 403)
     check_problem(post_stage(shared_cluster, [{"path": path}], token=reader), 403)
     check_problem(post_stage(shared_cluster, [{"path": "/outside"}], token=owner), 403)
-    check_problem(shared_cluster.post_paths("/api/v1/release/none", [path, "/outside"], token=owner), 403)
+    check_problem(shared_cluster.post_paths("/api/v1/release/none", ["/outside"], token=owner), 403)
     shared_cluster.wait_until_staged(request_id, token=owner)
 
 

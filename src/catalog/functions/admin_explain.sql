@@ -43,7 +43,7 @@ BEGIN
     WHEN tape.is_disabled THEN describe_wait('tape_disabled', 'tape %s is disabled; see `fta tape enable`', tape.name)
     WHEN usable_drive_ids = '{}' THEN describe_wait('no_drive', 'no drive in the library of tape %s is up; see `fta drive ls`', tape.name)
     WHEN tape.retry_at_s > get_time() THEN describe_wait('tape_failed', 'mounting tape %s failed; it is tried again shortly', tape.name)
-    WHEN job.user_name = ANY ((SELECT blocked_users FROM scheduler_state)::text[])
+    WHEN job.user_name = ANY (get_blocked_users())
     THEN describe_wait('user_blocked', 'the pins of %s fill that user''s share of the buffer; release files that have been read', job.user_name)
     WHEN (SELECT true FROM node_reports
           WHERE is_alive AND is_ready AND NOT is_draining

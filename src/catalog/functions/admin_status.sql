@@ -57,8 +57,7 @@ BEGIN
       'mount_count', round((counters->'mount_count')::numeric), 'read_bytes', round((counters->'tape_read_bytes')::numeric),
       'written_bytes', round((counters->'tape_written_bytes')::numeric),
       'damaged_copy_count', (SELECT count(*) FROM damaged_segments),
-      'lost_file_count', (SELECT count(DISTINCT file_id) FROM (SELECT * FROM damaged_segments LIMIT 5000) damaged
-                          WHERE get_locality(damaged.file_id) = 'lost'),
+      'lost_file_count', (SELECT count(*) FROM lost_files WHERE file_id > 0),
       'pools', jsonb_agg(jsonb_build_object(
         'name', name, 'tape_count', tape_count, 'scratch_tape_count', scratch_tape_count, 'free_bytes', free_bytes,
         'archive_jobs', (SELECT sum(job_count) FROM queue_totals WHERE kind IN ('archive', 'repack_archive', 'held_archive')
@@ -71,6 +70,7 @@ BEGIN
   RETURN (SELECT jsonb_agg(alarm ORDER BY source, message) FROM (
     SELECT name source, message FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
     UNION ALL SELECT * FROM dispute_alarms
+    UNION ALL SELECT * FROM disk_alarms
     UNION ALL SELECT name, 'the node is down' FROM node_reports WHERE NOT (is_alive OR is_drained OR is_removed)
     UNION ALL SELECT 'cluster', format('%s of %s catalog members replicate; see `fta cluster status` on their machines',
                                        count(DISTINCT application_name) + 1, cardinality(member_names))
