@@ -71,6 +71,7 @@ BEGIN
     SELECT name source, message FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
     UNION ALL SELECT * FROM dispute_alarms
     UNION ALL SELECT * FROM disk_alarms
+    UNION ALL SELECT * FROM member_alarms
     UNION ALL SELECT name, 'the node is down' FROM node_reports WHERE NOT (is_alive OR is_drained OR is_removed)
     UNION ALL SELECT 'cluster', format('%s of %s catalog members replicate; see `fta cluster status` on their machines',
                                        count(DISTINCT application_name) + 1, cardinality(member_names))
