@@ -26,9 +26,10 @@ struct MaintenanceStep {
 // reassign_recalls         gives a blocked user's recall to another user who waits for the same file
 // fail_unloadable_recalls  fails the stage requests of files none of whose tapes can be loaded
 // purge_removed_nodes      drops the replicas and notices of removed nodes
+// rewrite_moved_links      writes the second record of each moved name again, in a transaction of its own (R10)
 BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, reclaim_tapes, expire_pins,
                         grant_pins, resume_deferred, lower_future_times, reassign_recalls, fail_unloadable_recalls,
-                        purge_removed_nodes)
+                        purge_removed_nodes, rewrite_moved_links)
 
 // Removes old request outcomes, finished stage requests, aborted uploads and delete log entries.
 struct ExpireRecords {

@@ -24,12 +24,13 @@ struct Task {
 
 // A second purge thread slows the requests of clients, so it helps only once the first has fallen behind.
 constexpr Task kTasks[] = {
-    {MaintenanceFunction::purge_deleted, 0.1, 1000},    {MaintenanceFunction::purge_deleted, 1, 1000, 180},
-    {MaintenanceFunction::sweep_repairs, 0.2, 200},     {MaintenanceFunction::sweep_repacks, 0.2, 200},
-    {MaintenanceFunction::reclaim_tapes, 0.25, 0},      {MaintenanceFunction::expire_pins, 0.5, 1000},
-    {MaintenanceFunction::resume_deferred, 0.5, 1000},  {MaintenanceFunction::grant_pins, 0.2, 200},
-    {MaintenanceFunction::reassign_recalls, 0.5, 200},  {MaintenanceFunction::fail_unloadable_recalls, 2, 200},
-    {MaintenanceFunction::purge_removed_nodes, 2, 200}, {MaintenanceFunction::lower_future_times, 2, 1000},
+    {MaintenanceFunction::purge_deleted, 0.1, 1000},      {MaintenanceFunction::purge_deleted, 1, 1000, 180},
+    {MaintenanceFunction::sweep_repairs, 0.2, 200},       {MaintenanceFunction::sweep_repacks, 0.2, 200},
+    {MaintenanceFunction::reclaim_tapes, 0.25, 0},        {MaintenanceFunction::expire_pins, 0.5, 1000},
+    {MaintenanceFunction::resume_deferred, 0.5, 1000},    {MaintenanceFunction::grant_pins, 0.2, 200},
+    {MaintenanceFunction::reassign_recalls, 0.5, 200},    {MaintenanceFunction::fail_unloadable_recalls, 2, 200},
+    {MaintenanceFunction::purge_removed_nodes, 2, 200},   {MaintenanceFunction::lower_future_times, 2, 1000},
+    {MaintenanceFunction::rewrite_moved_links, 0.5, 200},
 };
 
 Result<catalog::ItemCount> run_step(catalog::Catalog& catalog, const Task& task, catalog::Term term) {

@@ -16,11 +16,12 @@ def insert_entries(catalog, name_length=8):
 
 def delete_most_entries(catalog):
     catalog.query("DELETE FROM entries WHERE entry_id >= 1000 AND mod(entry_id, 10) > 0")
-    catalog.query("VACUUM ANALYZE entries")
+    catalog.query("DELETE FROM entry_links WHERE is_deleted")
+    catalog.query("VACUUM ANALYZE entries, entry_links")
 
 
 def get_index_bytes(catalog):
-    return catalog.get_value("SELECT pg_indexes_size('entries')")
+    return catalog.get_value("SELECT pg_indexes_size('entries') + pg_indexes_size('entry_links')")
 
 
 @pytest.mark.parametrize("name_length", [5, 200])
@@ -29,7 +30,7 @@ def test_sparse_indexes_are_rebuilt_once(catalog, name_length):
     assert get_statement(catalog) is None
     delete_most_entries(catalog)
     sparse_bytes = get_index_bytes(catalog)
-    for _ in range(2):
+    for _ in range(3):
         catalog.query(get_statement(catalog))
     assert get_statement(catalog) is None
     assert get_index_bytes(catalog) < sparse_bytes / 5

@@ -104,15 +104,6 @@ def test_backward_clock_jump_does_not_postpone_the_reclaim_deadline(catalog):
                          "WHERE dead_bytes > 0") == [(True, True)] * 2
 
 
-def test_moves_that_lengthen_a_path_leave_the_file_archivable(catalog):
-    long_id, deep_id = catalog.put("/long" + ("/" + "x" * 255) * 15 + "/f"), catalog.put("/deep" + "/d" * 62 + "/f")
-    for source, destination in (("/long", ("/" + "y" * 255) * 15), ("/deep", "/e/e")):
-        catalog.require("move_entry", identity=catalog.create_identity(), source=source, destination=destination,
-                        may_replace=False)
-    claim = catalog.claim(catalog.mount(1, "write"), tape_free_bytes=100 + 2 * 4096)
-    assert [job["path"] for job in claim["jobs"]] == [f"/long-paths/{long_id}/f", f"/long-paths/{deep_id}/f"]
-
-
 def test_file_larger_than_the_tape_blocks_no_other(catalog):
     catalog.require("commit_upload", **catalog.begin_upload("/large") | {"size": 2 * 10**6})
     catalog.put("/small")

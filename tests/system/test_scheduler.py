@@ -123,7 +123,8 @@ def test_leader_rebuilds_a_sparse_index(cluster):
         "SELECT n_live_tup >= 40000 AND n_mod_since_analyze < 100 FROM pg_stat_user_tables WHERE relname = 'entries'"
     )[0][0])
     sparse_bytes = get_index_bytes()
-    cluster.query_catalog("DELETE FROM entries WHERE entry_id BETWEEN 1000000 AND 1039999 AND mod(entry_id, 10) > 0")
+    cluster.query_catalog("DELETE FROM entries WHERE entry_id BETWEEN 1000000 AND 1039999 AND mod(entry_id, 10) > 0; "
+                          "DELETE FROM entry_links WHERE is_deleted")
     wait_until(lambda: get_index_bytes() < sparse_bytes / 5)
     check_archiving(cluster, "/1000000/file")
     cluster.check_audit()

@@ -13,6 +13,42 @@ BEGIN
   IF is_exclusive THEN PERFORM pg_advisory_xact_lock(1, 1); ELSE PERFORM pg_advisory_xact_lock_shared(1, 1); END IF;
 END $$;
 
+-- Fails the request. The other requests of its batch are repeated without it.
+CREATE FUNCTION raise_name_damage(directory_id bigint, entry_name text) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RAISE SQLSTATE 'FTA10' USING MESSAGE = format(
+    'the catalog''s records of the name "%s" in directory %s disagree; see `fta audit`', entry_name, directory_id);
+END $$;
+
+-- Returns one row: whether entry_links has the same record of an entry. The planner inlines it, and select_child, in a
+-- FROM clause.
+CREATE FUNCTION select_confirmation(id bigint, directory_id bigint, entry_name text, is_entry_protected boolean)
+RETURNS TABLE (is_confirmed boolean) LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT (SELECT true FROM entry_links
+          WHERE has_key(entry_id, id) AND NOT is_deleted
+                AND (parent_id, name, is_protected) = (directory_id, entry_name, is_entry_protected) LIMIT 1) IS TRUE;
+END;
+
+-- The lookup of one name. R10: reading entry_id raises an error unless both records of the name agree. A
+-- placeholder has only one.
+CREATE FUNCTION select_child(directory_id bigint, child_name text)
+RETURNS TABLE (entry_id bigint, class_id int, is_protected boolean) LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT CASE WHEN is_confirmed OR entry_id < 0 THEN entry_id ELSE raise_name_damage(parent_id, name) END,
+         class_id, is_protected
+  FROM entries, select_confirmation(entry_id, parent_id, name, is_protected)
+  WHERE has_key(parent_id, directory_id) AND has_key(name, child_name);
+END;
+
+-- Returns the id of the entry, or null. The second statement sees the link of a transaction that the first waited for.
+CREATE FUNCTION lock_child(directory_id bigint, child_name text) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM entries WHERE has_key(parent_id, directory_id) AND has_key(name, child_name) FOR UPDATE;
+  IF NOT FOUND THEN RETURN NULL; END IF;
+  RETURN (SELECT entry_id FROM select_child(directory_id, child_name));
+END $$;
+
 -- entry_id is null if the path is missing. class_id and is_protected are inherited along the part that exists.
 CREATE TYPE resolution AS (entry_id bigint, class_id int, is_protected boolean, is_below_file boolean);
 
@@ -22,11 +58,11 @@ DECLARE
   component text;
   child record;
 BEGIN
-  SELECT entry_id, class_id, is_protected, false INTO result FROM entries WHERE entry_id = 1;
+  SELECT entry_id, class_id, is_protected, false INTO result FROM entries WHERE has_key(entry_id, 1::bigint);
+  IF NOT FOUND THEN PERFORM raise_name_damage(0, '/'); END IF;
   FOREACH component IN ARRAY string_to_array(substr(path, 2), '/') LOOP
     result.is_below_file := is_file_id(result.entry_id);
-    SELECT entry_id, class_id, is_protected INTO child FROM entries
-    WHERE parent_id = result.entry_id AND name = component;
+    SELECT entry_id, class_id, is_protected INTO child FROM select_child(result.entry_id, component);
     result.entry_id := child.entry_id;
     EXIT WHEN NOT FOUND;
     result.class_id := coalesce(child.class_id, result.class_id);
@@ -49,21 +85,22 @@ BEGIN
       directory_path := get_parent_path(path);
       directory_id := (resolve_path(directory_path)).entry_id;
     END IF;
-    SELECT entry_id INTO found_id FROM entries WHERE parent_id = directory_id AND name = get_base_name(path);
+    SELECT entry_id INTO found_id FROM select_child(directory_id, get_base_name(path));
     entry_ids := entry_ids || CASE WHEN path = '/' THEN 1 ELSE found_id END;
   END LOOP;
   RETURN entry_ids;
 END $$;
 
--- Returns one row, which is null unless the entry's ancestors reach the root: the definition of a live file. The planner
--- inlines it in a FROM clause.
+-- Returns one row, which is null unless the entry's ancestors reach the root: the definition of a live file. The
+-- planner inlines it in a FROM clause. A stale page can close a cycle.
 CREATE FUNCTION select_path(id bigint) RETURNS TABLE (path text) LANGUAGE sql STABLE
 BEGIN ATOMIC
-  WITH RECURSIVE walk (ancestor_id, suffix) AS (
-    SELECT id, '' COLLATE "C"
+  WITH RECURSIVE walk (ancestor_id, suffix, visited_ids) AS (
+    SELECT id, '' COLLATE "C", '{1}'::bigint[]
     UNION ALL
-    SELECT parent_id, '/' || name || suffix
-    FROM walk, LATERAL (SELECT * FROM entries WHERE entry_id = ancestor_id OFFSET 0) entry WHERE ancestor_id <> 1)
+    SELECT parent_id, '/' || name || suffix, visited_ids || ancestor_id
+    FROM walk, LATERAL (SELECT * FROM entries WHERE has_key(entry_id, ancestor_id) OFFSET 0) entry
+    WHERE ancestor_id <> ALL (visited_ids))
   SELECT min(coalesce(nullif(suffix, ''), '/')) COLLATE "default" FROM walk WHERE ancestor_id = 1;
 END;
 
@@ -82,10 +119,8 @@ DECLARE
 BEGIN
   FOREACH component IN ARRAY string_to_array(substr(path, 2), '/') LOOP
     LOOP
-      SELECT entry_id INTO child_id FROM entries WHERE parent_id = directory_id AND name = component;
-      IF is_file_id(child_id) THEN
-        SELECT entry_id INTO child_id FROM entries WHERE parent_id = directory_id AND name = component FOR UPDATE;
-      END IF;
+      SELECT entry_id INTO child_id FROM select_child(directory_id, component);
+      IF is_file_id(child_id) THEN child_id := lock_child(directory_id, component); END IF;
       EXIT WHEN child_id IS NOT NULL;
       PERFORM insert_entry(nextval('directory_ids') * CASE WHEN is_placeholder THEN -1 ELSE 1 END, directory_id, component);
     END LOOP;
@@ -95,13 +130,24 @@ BEGIN
   RETURN directory_id;
 END $$;
 
+-- An insert can conflict with a row that the next statement does not find: once if a concurrent transaction has removed
+-- the row, and every time if the index entry leads to another name's row.
+CREATE FUNCTION get_max_insert_attempts() RETURNS int LANGUAGE sql IMMUTABLE RETURN 20;
+
 -- Returns false if the name is taken. A conflict target would not cover the copy of the index during a rebuild.
 CREATE FUNCTION insert_entry(id bigint, directory_id bigint, entry_name text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO entries (entry_id, parent_id, name, is_directory, created_at_s)
-  VALUES (id, directory_id, entry_name, NOT is_file_id(id), get_time()) ON CONFLICT DO NOTHING;
-  IF NOT FOUND THEN ASSERT NOT EXISTS (SELECT FROM entries WHERE entry_id = id), 'entry_id ' || id || ' is in use'; END IF;
-  RETURN FOUND;
+  FOR attempt IN 1..get_max_insert_attempts() LOOP
+    INSERT INTO entries (entry_id, parent_id, name, is_directory, created_at_s)
+    VALUES (id, directory_id, entry_name, NOT is_file_id(id), get_time()) ON CONFLICT DO NOTHING;
+    IF FOUND THEN
+      IF id > 0 AND NOT is_file_id(id) THEN PERFORM extend_ancestors(id); END IF;
+      RETURN true;
+    END IF;
+    PERFORM entry_id FROM select_child(directory_id, entry_name);
+    IF FOUND THEN RETURN false; END IF;
+  END LOOP;
+  PERFORM raise_name_damage(directory_id, entry_name);
 END $$;
 
 CREATE FUNCTION fail_not_found(path text) RETURNS jsonb LANGUAGE sql STABLE

@@ -155,7 +155,8 @@ BEGIN
   refusal := coalesce(check_directory(request->>'path', id),
                       check_names('storage class', array_remove(ARRAY[class_name], NULL), ARRAY(SELECT name FROM storage_classes)));
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
-  UPDATE entries SET class_id = (SELECT class_id FROM storage_classes WHERE name = class_name) WHERE entry_id = id;
+  UPDATE entries SET class_id = (SELECT class_id FROM storage_classes WHERE name = class_name)
+  WHERE has_key(entry_id, id);
   RETURN '{}';
 END $$;
 
@@ -165,6 +166,6 @@ DECLARE id bigint;
 BEGIN
   PERFORM lock_namespace(true);
   id := (resolve_path(request->>'path')).entry_id;
-  UPDATE entries SET is_protected = (request->'is_protected')::boolean WHERE entry_id = id AND is_directory;
+  UPDATE entries SET is_protected = (request->'is_protected')::boolean WHERE has_key(entry_id, id) AND is_directory;
   RETURN coalesce(check_directory(request->>'path', id), '{}');
 END $$;

@@ -12,7 +12,7 @@ SELECT indexrelid::regclass index_name, indisvalid is_valid, pg_relation_size(in
                   AND (schemaname, tablename, pg_stats.attname) = ('public', relname, pg_attribute.attname))
        END compact_bytes
 FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
-WHERE indrelid = ANY ('{entries, files, replicas, segments}'::regclass[]);
+WHERE indrelid = ANY ('{entries, entry_links, files, replicas, segments}'::regclass[]);
 
 -- An interrupted rebuild leaves an invalid index, which every write still updates. A purge is about to change the
 -- sizes, so a rebuild waits for it. Half-full pages are normal after splits, which gives 1.8 times the compact size.

@@ -1,4 +1,4 @@
--- The catalog's part of the audit. It is one statement, so it sees one snapshot and needs no locks.
+-- The catalog's part of the audit. Each check is within one statement, so it sees one snapshot and needs no locks.
 
 CREATE VIEW invariant_violations (kind, subject, detail) AS
 WITH purged_files AS (SELECT unnest(file_ids) file_id FROM purge_queue),
@@ -10,16 +10,14 @@ required_copies AS (
   SELECT file_id, is_archived, copy_number, pool_id
   FROM files JOIN storage_classes USING (class_id), unnest(pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
   WHERE size > 0)
+SELECT 'disputed_name', disputed_id::text, cause FROM refresh_name_disputes()
+UNION ALL
 SELECT 'name_without_file', entry_id::text, name FROM entries
 WHERE NOT is_directory AND NOT EXISTS (SELECT FROM files WHERE file_id = entry_id)
 UNION ALL
 SELECT 'file_without_name', file_id::text, 'it is neither named nor queued for the purge' FROM files
 WHERE NOT EXISTS (SELECT FROM entries WHERE entry_id = file_id)
       AND NOT EXISTS (SELECT FROM purged_files WHERE file_id = files.file_id)
-UNION ALL
-SELECT 'name_without_parent', entry_id::text, name FROM entries child
-WHERE entry_id <> 1 AND NOT EXISTS (SELECT FROM entries WHERE entry_id = child.parent_id)
-      AND NOT EXISTS (SELECT FROM purge_queue WHERE directory_id = child.parent_id AND after_name < child.name)
 UNION ALL
 SELECT 'row_without_file', file_id::text, table_name
 FROM (SELECT file_id, 'replicas' table_name FROM replicas UNION ALL SELECT file_id, 'segments' FROM segments

@@ -4,30 +4,33 @@ CREATE VIEW described_entries AS
 SELECT *, CASE WHEN is_directory
                THEN jsonb_build_object('name', name, 'is_directory', true, 'created_at_s', created_at_s, 'is_protected', is_protected,
                                        'storage_class', (SELECT name FROM storage_classes WHERE class_id = entries.class_id))
-               ELSE (SELECT jsonb_build_object('name', name, 'created_at_s', created_at_s, 'file_id', file_id, 'size', size,
-                                               'adler32', adler32, 'locality', locality)
-                     FROM file_states WHERE file_id = entry_id) END description
+               ELSE coalesce((SELECT jsonb_build_object('name', name, 'created_at_s', created_at_s, 'file_id', file_id,
+                                                        'size', size, 'adler32', adler32, 'locality', locality)
+                              FROM file_states WHERE has_key(file_id, entry_id)),
+                             to_jsonb(raise_name_damage(parent_id, name))) END description
 FROM entries;
 
 CREATE FUNCTION describe_file_details(id bigint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN jsonb_build_object(
-    'storage_class', (SELECT name FROM storage_classes WHERE class_id = (SELECT class_id FROM files WHERE file_id = id)),
-    'crc32c', (SELECT crc32c FROM files WHERE file_id = id),
+    'storage_class', (SELECT name FROM storage_classes
+                      WHERE class_id = (SELECT class_id FROM files WHERE has_key(file_id, id))),
+    'crc32c', (SELECT crc32c FROM files WHERE has_key(file_id, id)),
     'tape_copies', (
       SELECT jsonb_agg(jsonb_build_object('copy_number', copy_number, 'tape', tape_name, 'position', position,
                                           'library', (SELECT name FROM libraries WHERE library_id = tape_copies.library_id),
                                           'is_healthy', is_healthy) ORDER BY copy_number)
-      FROM tape_copies WHERE file_id = id));
+      FROM tape_copies WHERE has_key(file_id, id)));
 END $$;
 
 CREATE FUNCTION look_up_entry_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(
     SELECT coalesce(
-      (SELECT description || jsonb_build_object('replicas', (SELECT replica_locations FROM file_states WHERE file_id = id))
+      (SELECT description
+              || jsonb_build_object('replicas', (SELECT replica_locations FROM file_states WHERE has_key(file_id, id)))
               || CASE WHEN include_details AND NOT is_directory THEN describe_file_details(id) ELSE '{}' END
-       FROM described_entries WHERE entry_id = id),
+       FROM described_entries WHERE has_key(entry_id, id) LIMIT 1),
       CASE WHEN requested_id IS NULL THEN fail_not_found(path) ELSE make_error('not_found', format('file %s has been deleted', requested_id)) END)
     FROM (SELECT path, include_details, file_id requested_id,
                  CASE WHEN file_id IS NULL THEN (resolve_path(path)).entry_id WHEN get_path(file_id) IS NOT NULL THEN file_id END id
@@ -36,8 +39,9 @@ END $$;
 
 CREATE FUNCTION get_localities(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('locality', (SELECT locality FROM file_states WHERE file_id = id),
-                                                       'is_directory', NOT is_file_id(id))), '[]')
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object(
+                   'locality', (SELECT locality FROM file_states WHERE has_key(file_id, id)),
+                   'is_directory', NOT is_file_id(id))), '[]')
           FROM unnest(resolve_paths(to_text_array(request->'paths'))) id);
 END $$;
 
@@ -49,13 +53,15 @@ BEGIN
   IF directory_id IS NULL THEN RETURN fail_not_found(request->>'path'); END IF;
   IF is_file_id(directory_id) THEN RETURN make_error('not_a_directory', request->>'path' || ' is a file'); END IF;
   IF (request->>'skip_count')::int > 0 THEN
-    after_name := (SELECT name FROM entries WHERE parent_id = directory_id AND name > after_name
+    after_name := (SELECT name FROM entries WHERE has_key(parent_id, directory_id) AND name > after_name
                    ORDER BY name OFFSET (request->>'skip_count')::int - 1 LIMIT 1);
   END IF;
   IF (request->'is_names_only')::boolean THEN
     RETURN to_jsonb(ARRAY(SELECT jsonb_build_object('name', name, 'is_directory', is_directory) FROM entries
-                          WHERE parent_id = directory_id AND name > after_name ORDER BY name LIMIT (request->>'limit')::int));
+                          WHERE has_key(parent_id, directory_id) AND name > after_name
+                          ORDER BY name LIMIT (request->>'limit')::int));
   END IF;
-  RETURN to_jsonb(ARRAY(SELECT description FROM described_entries WHERE parent_id = directory_id AND name > after_name
+  RETURN to_jsonb(ARRAY(SELECT description FROM described_entries
+                        WHERE has_key(parent_id, directory_id) AND name > after_name
                         ORDER BY name LIMIT (request->>'limit')::int));
 END $$;

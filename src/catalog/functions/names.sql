@@ -11,23 +11,24 @@ BEGIN
   INSERT INTO delete_log (deleted_at_s, user_name, operation, paths) VALUES (get_time(), user_name, operation, paths);
 END $$;
 
+CREATE FUNCTION contains_protected_directory(path text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM entries WHERE is_protected AND starts_with(get_path(entry_id), path || '/'));
+END $$;
+
 -- Takes the namespace lock that changing `path` needs, and then resolves it. A file's name is locked too.
 CREATE FUNCTION lock_and_resolve(path text) RETURNS resolution LANGUAGE plpgsql AS $$
 DECLARE
   is_exclusive boolean := coalesce(NOT is_file_id((resolve_path(path)).entry_id), false);
   target resolution;
-  directory_id bigint;
 BEGIN
   PERFORM lock_namespace(is_exclusive);
   target := resolve_path(path);
   IF is_file_id(target.entry_id) THEN
-    directory_id := (resolve_path(get_parent_path(path))).entry_id;
-    SELECT entry_id INTO target.entry_id FROM entries WHERE parent_id = directory_id AND name = get_base_name(path) FOR UPDATE;
+    target.entry_id := lock_child((resolve_path(get_parent_path(path))).entry_id, get_base_name(path));
   END IF;
-  IF NOT is_file_id(target.entry_id) THEN
-    IF NOT is_exclusive THEN RAISE serialization_failure USING MESSAGE = 'the path became a directory'; END IF;
-    target.is_protected := target.is_protected OR EXISTS (
-      SELECT FROM entries WHERE is_protected AND starts_with(get_path(entry_id), path || '/'));
+  IF NOT is_file_id(target.entry_id) AND NOT is_exclusive THEN
+    RAISE serialization_failure USING MESSAGE = 'the path became a directory';
   END IF;
   RETURN target;
 END $$;
@@ -36,7 +37,16 @@ END $$;
 CREATE FUNCTION check_removal(path text, target resolution) RETURNS jsonb LANGUAGE sql STABLE
 RETURN CASE WHEN target.entry_id IS NULL THEN fail_not_found(path)
             WHEN target.entry_id = 1 THEN make_error('invalid_argument', 'the root directory cannot be moved or deleted')
-            WHEN target.is_protected THEN make_protected_error(path) END;
+            WHEN target.is_protected OR (NOT is_file_id(target.entry_id) AND contains_protected_directory(path))
+            THEN make_protected_error(path) END;
+
+CREATE FUNCTION check_delete(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  path text := request->>'path';
+  target resolution := resolve_path(path);
+BEGIN
+  RETURN coalesce(check_removal(path, target), (look_up_entry_batch(jsonb_build_array(request)))[1]);
+END $$;
 
 -- Returns the reason why a new entry cannot take `path`, whose resolution is `target`, or null.
 CREATE FUNCTION check_destination(path text, target resolution, may_replace boolean) RETURNS jsonb LANGUAGE sql STABLE
@@ -58,16 +68,27 @@ BEGIN
   directory_id := create_directories(get_parent_path(path));
   target.is_below_file := directory_id IS NULL;
   LOOP
-    SELECT entry_id INTO target.entry_id FROM entries WHERE parent_id = directory_id AND name = get_base_name(path)
-    FOR UPDATE;
+    target.entry_id := lock_child(directory_id, get_base_name(path));
     refusal := check_destination(path, target, may_replace);
     IF refusal IS NOT NULL THEN RETURN refusal; END IF;
     EXIT WHEN target.entry_id IS NOT NULL;
     IF insert_entry(id, directory_id, get_base_name(path)) THEN RETURN '{"has_replaced": false}'; END IF;
   END LOOP;
-  UPDATE entries SET entry_id = id, created_at_s = get_time() WHERE entry_id = target.entry_id;
+  UPDATE entries SET entry_id = id, created_at_s = get_time()
+  WHERE has_key(parent_id, directory_id) AND has_key(name, get_base_name(path));
   PERFORM queue_purge(ARRAY[target.entry_id], get_time()), log_delete(user_name, 'replace', ARRAY[path]);
   RETURN '{"has_replaced": true}';
+END $$;
+
+-- Precondition: lock_and_resolve has returned `id`. Removes and returns the row that both records confirm.
+CREATE FUNCTION unlink_entry(id bigint, OUT entry entries) LANGUAGE plpgsql AS $$
+BEGIN
+  DELETE FROM entries
+  WHERE has_key(entry_id, id) AND (SELECT * FROM select_confirmation(entry_id, parent_id, name, is_protected))
+  RETURNING * INTO entry;
+  IF NOT FOUND THEN
+    PERFORM raise_name_damage(parent_id, name) FROM entry_links WHERE has_key(entry_id, id);
+  END IF;
 END $$;
 
 CREATE FUNCTION make_directory(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -102,12 +123,14 @@ BEGIN
   IF outcome IS NULL AND starts_with(destination_path || '/', source_path || '/') THEN
     outcome := make_error('invalid_argument', format('%s cannot be moved to itself or below itself', source_path));
   END IF;
+  outcome := coalesce(outcome, check_path_limits(source.entry_id, source_path, destination_path));
   IF outcome IS NULL THEN
-    DELETE FROM entries WHERE entry_id = source.entry_id RETURNING * INTO moved;
+    moved := unlink_entry(source.entry_id);
     outcome := link_entry(moved.entry_id, destination_path, resolve_path(destination_path),
                           (request->'may_replace')::boolean AND NOT moved.is_directory, request#>>'{identity,user}');
     IF outcome ? 'error_code' THEN RAISE SQLSTATE 'FTA01'; END IF;
-    UPDATE entries SET created_at_s = moved.created_at_s, class_id = moved.class_id WHERE entry_id = moved.entry_id;
+    UPDATE entries SET created_at_s = moved.created_at_s, class_id = moved.class_id
+    WHERE has_key(entry_id, moved.entry_id);
   END IF;
   RETURN store_outcome(request, fingerprint, outcome);
 EXCEPTION WHEN SQLSTATE 'FTA01' THEN  -- Restores the source's name. The rollback also released the identity's lock.
@@ -124,15 +147,17 @@ BEGIN
   target := lock_and_resolve(path);
   outcome := check_removal(path, target);
   IF outcome IS NULL AND NOT (request->'is_recursive')::boolean
-     AND EXISTS (SELECT FROM entries WHERE parent_id = target.entry_id) THEN
+     AND EXISTS (SELECT FROM entries WHERE has_key(parent_id, target.entry_id)) THEN
     outcome := make_error('directory_not_empty', path || ' is not empty');
   END IF;
   IF outcome IS NULL THEN
-    DELETE FROM entries WHERE entry_id = target.entry_id;
+    PERFORM unlink_entry(target.entry_id);
     IF is_file_id(target.entry_id) THEN
       PERFORM queue_purge(ARRAY[target.entry_id], get_time());
-    ELSE
+    ELSIF (request->'is_recursive')::boolean THEN
       INSERT INTO purge_queue (deleted_at_s, directory_id) VALUES (get_time(), target.entry_id);
+    ELSE  -- Only one index says that it is empty, so the purge must not descend into it (R10).
+      PERFORM confirm_directory_delete(target.entry_id);
     END IF;
     PERFORM log_delete(request#>>'{identity,user}',
                        CASE WHEN is_file_id(target.entry_id) THEN 'delete' ELSE 'delete_directory' END, ARRAY[path]);
@@ -154,16 +179,17 @@ BEGIN
     directory := resolve_path(directory_path);
   END IF;
   is_protected := directory.is_protected;
-  LOOP
+  FOR attempt IN 1..get_max_insert_attempts() LOOP
     -- For `name = ANY (names)` the planner may scan the whole directory.
     WITH detached AS (
       DELETE FROM entries
-      WHERE ctid = ANY (ARRAY(SELECT (SELECT ctid FROM entries WHERE parent_id = directory.entry_id AND name = listed)
+      WHERE ctid = ANY (ARRAY(SELECT (SELECT ctid FROM entries
+                                      WHERE has_key(parent_id, directory.entry_id) AND has_key(name, listed))
                               FROM unnest(names) listed)) AND NOT is_directory
       RETURNING entry_id, name)
     SELECT file_ids || array_agg(entry_id), array_agg(name) INTO file_ids, locked_names FROM detached;
     file_names := file_names || locked_names;
-    EXIT WHEN cardinality(locked_names) = cardinality(names);
+    IF cardinality(locked_names) = cardinality(names) THEN RETURN; END IF;
     WITH placeholders AS (
       INSERT INTO entries (entry_id, parent_id, name, is_directory, created_at_s)
       SELECT -nextval('directory_ids'), directory.entry_id, listed, true, 0 FROM unnest(names) listed
@@ -171,9 +197,10 @@ BEGIN
     SELECT locked_names || array_agg(name) INTO locked_names FROM placeholders;
     -- Any other name is a directory, which the namespace lock keeps, or was changed by a concurrent transaction.
     names := ARRAY(SELECT listed FROM unnest(names) listed WHERE CASE WHEN listed NOT IN (SELECT unnest(locked_names)) THEN
-                     (SELECT is_directory FROM entries WHERE parent_id = directory.entry_id AND name = listed) IS NOT TRUE END);
-    EXIT WHEN names = '{}';
+                     is_file_id((SELECT entry_id FROM select_child(directory.entry_id, listed))) IS NOT FALSE END);
+    IF names = '{}' THEN RETURN; END IF;
   END LOOP;
+  PERFORM raise_name_damage(directory.entry_id, names[1]);
 END $$;
 
 -- Absent names are locked too. Otherwise a file that moves between two listed paths could be missed at both.
@@ -208,7 +235,7 @@ BEGIN
     RAISE SQLSTATE 'FTA01';
   END IF;
   IF cardinality(deleted_ids) < cardinality(paths) THEN
-    DELETE FROM entries WHERE entry_id < 0;
+    DELETE FROM entries WHERE entry_id < 0 AND entry_id + 0 < 0;  -- See has_key.
     not_found_indexes := ARRAY(SELECT min(number) - 1 FROM unnest(paths) WITH ORDINALITY listed (path, number)
                                WHERE path NOT IN (SELECT unnest(deleted_paths)) GROUP BY path COLLATE "C" ORDER BY 1);
   END IF;
