@@ -16,7 +16,7 @@ constexpr double kDownloadTimeoutS = 3;
 constexpr size_t kMaxKeySetBytes = 1 << 20;
 
 struct JsonWebKeySet {
-  std::vector<JsonWebKey> keys;
+  std::optional<std::vector<JsonWebKey>> keys;
   FTA_FIELDS(JsonWebKeySet, keys)
 };
 
@@ -52,8 +52,10 @@ Result<std::vector<IssuerConfig>> load_issuer_configs(const std::string& path) {
 
 Result<Issuer::Keys> Issuer::load_keys() const {
   const JsonWebKeySet key_set = FTA_TRY(read_key_set(config_));
+  // An empty array withdraws every key. A document without the array, such as an error object, is not a key set.
+  if (!key_set.keys) return make_error(ErrorCode::invalid_argument, "{} has no member `keys`", config_.jwks);
   Keys keys;
-  for (const JsonWebKey& web_key : key_set.keys) {
+  for (const JsonWebKey& web_key : *key_set.keys) {
     if (auto key = convert_json_web_key(web_key)) {
       keys.emplace(web_key.kid, std::move(*key));
     } else {

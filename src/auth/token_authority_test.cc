@@ -211,6 +211,19 @@ TEST_F(TokenTest, FollowsKeyRotation) {
   EXPECT_EQ(get_rejection(new_token), "accepted");
 }
 
+TEST_F(TokenTest, OnlyAKeySetReplacesTheCachedKeys) {
+  load_authority({{"key_refresh_s", 0}});
+  const std::string token = create_outside_token();
+  EXPECT_EQ(get_rejection(token), "accepted");
+  for (const char* document :
+       {"{}", R"({"error": "busy"})", R"({"keys": null})", R"({"keys": {}})", "null", "[]", ""}) {
+    ASSERT_TRUE(replace_file(get_path("jwks.json"), document));
+    EXPECT_EQ(get_rejection(token), "accepted") << document;
+  }
+  publish_keys({});
+  EXPECT_THAT(get_rejection(token), HasSubstr("no key"));
+}
+
 TEST_F(TokenTest, KeysExpireWhileReloadingFails) {
   load_authority({{"key_refresh_s", 0}, {"key_lifetime_s", 0}});
   const std::string token = create_outside_token();
