@@ -1,5 +1,7 @@
 #include "gateway/multistatus.h"
 
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/url.hpp>
 #include <pugixml.hpp>
 
 #include "http/message.h"
@@ -17,8 +19,10 @@ Status check_propfind_body(std::string_view body) {
 }
 
 std::string format_response_element(std::string_view path, const catalog::Entry& entry) {
-  // The path is the only user text, and its encoded form has no XML metacharacter.
-  std::string href = http::encode_path(path);
+  // gfal2 and davix take the last segment for the name without decoding it, so only what a URL path cannot hold is
+  // escaped. The path is the only user text, and "&" is the only XML metacharacter that remains in it.
+  std::string href = boost::urls::encode(path, boost::urls::pchars + boost::urls::grammar::lut_chars('/'));
+  boost::replace_all(href, "&", "&amp;");
   if (entry.is_directory && path != "/") href += '/';
   const std::string properties =
       entry.is_directory

@@ -17,7 +17,7 @@ TEST(Multistatus, IsWellFormedForAnyName) {
   EXPECT_STREQ(directory.child_value("D:href"), "/a%20b/");
   EXPECT_TRUE(directory.first_element_by_path("D:propstat/D:prop/D:resourcetype/D:collection"));
   const pugi::xml_node file = directory.next_sibling();
-  EXPECT_STREQ(file.child_value("D:href"), "/a%20b/%3Cx%3E%26%22");
+  EXPECT_STREQ(file.child_value("D:href"), "/a%20b/%3Cx%3E&%22");
   EXPECT_STREQ(file.first_element_by_path("D:propstat/D:prop/D:getcontentlength").child_value(), "5000000000");
 }
 

@@ -14,7 +14,7 @@ import pytest
 from harness import run_client
 
 NAME = "run 7+'é.dat"
-ENCODED_NAME = urllib.parse.quote(NAME)
+ENCODED_NAME = urllib.parse.quote(NAME, safe="+'")
 CONTENT = os.urandom(3 << 20)
 pytestmark = pytest.mark.settings(redirect_threshold_bytes="1MiB", retry_after_s=1)
 
@@ -34,7 +34,7 @@ def test_gfal(shared_cluster, directory, source, tmp_path):
     writer = shared_cluster.create_token("writer", f"storage.create:{directory}/raw")
     run("gfal-copy", "-p", "--checksum", "ADLER32", source, upload_url, token=writer)
     run("gfal-rename", upload_url, url, token=writer)
-    assert re.search(rf"{len(CONTENT)} .* {ENCODED_NAME}\s*$", run("gfal-ls", "-l", f"{base}/raw").stdout)
+    assert re.search(rf"{len(CONTENT)} .* {re.escape(ENCODED_NAME)}\s*$", run("gfal-ls", "-l", f"{base}/raw").stdout)
     assert run("gfal-sum", url, "ADLER32").stdout.split()[-1] == f"{zlib.adler32(CONTENT):08x}"
     assert "READY" in run("gfal-archivepoll", "--polling-timeout", "60", url).stdout
 
@@ -84,6 +84,22 @@ def test_rclone(shared_cluster, directory, source, tmp_path):
     assert (tmp_path / "copy").read_bytes() == CONTENT
     run("delete", "--rmdirs", remote)
     assert shared_cluster.request("HEAD", f"{directory}/raw").status_code == 404
+
+
+@pytest.mark.parametrize("program", ["gfal-copy", "davix-get", "rclone"])
+def test_recursive_download_keeps_the_names(shared_cluster, directory, tmp_path, program):
+    # Only rclone decodes the characters that a URL cannot hold.
+    characters = "+=,:@()!$&'*;~" + (' "#%<?[é' if program == "rclone" else "")
+    expected = {name: name.encode() for name in [*(f"a{character}b" for character in characters), "run=7/a&amp;b"]}
+    for name, content in expected.items():
+        shared_cluster.write_file(f"{directory}/{name}", content)
+    url = shared_cluster.endpoints[0].replace("http", "dav") + directory
+    arguments = {"gfal-copy": ["-r", url], "davix-get": ["-r", "1", url + "/"],
+                 "rclone": ["copy", f":webdav:{directory}"]}[program]
+    output_directory = tmp_path / "output"
+    run_client(shared_cluster, program, *arguments, output_directory)
+    assert {str(path.relative_to(output_directory)): path.read_bytes()
+            for path in output_directory.rglob("*") if path.is_file()} == expected
 
 
 def test_curl(shared_cluster, directory, source, tmp_path):
