@@ -5,6 +5,7 @@
 #include "catalog/admin_operations.h"
 #include "common/api.h"
 #include "common/clock.h"
+#include "node/addressing.h"
 
 namespace fta::admin {
 namespace {
@@ -52,7 +53,8 @@ Result<AuditReport> audit_node(const node::NodeContext& context, const catalog::
     if (current != nullptr && !current->is_alive && current->heartbeat_count >= node.heartbeat_count)
       call.request_stop();
   });
-  auto report = context.call_node<AuditReport>(node.url + kAuditPath, request, kAuditTimeoutS, call.get_token());
+  const std::string url = node.url + kAuditPath + node::format_recipient_query(node.node_id);
+  auto report = context.call_node<AuditReport>(url, request, kAuditTimeoutS, call.get_token());
   if (!report && call.stop_requested())
     return make_error(ErrorCode::unavailable, "node {} stopped answering", node.name);
   return report;

@@ -190,6 +190,7 @@ class PeersTest : public LocalReplicasTest {
   std::atomic<bool> is_paused = false;
   const std::unique_ptr<http::Server> server =
       *http::Server::start({}, std::bind_front(&PeersTest::handle_request, this));
+  const NodeId node_id{1};
   const std::string url = fmt::format("http://127.0.0.1:{}", server->get_port());
   const http::Client client;
   std::atomic<bool> is_member = true;
@@ -198,23 +199,24 @@ class PeersTest : public LocalReplicasTest {
 
 TEST_F(PeersTest, StoresAndReadsAReplicaOfUnknownSize) {
   const std::string content = make_content(1'000'000);
-  const auto sink = *peers.open_sink(url, {.key = {ReplicaId{1}, kFileId}});
+  const auto sink = *peers.open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}});
   ASSERT_TRUE(sink->write(content));
   EXPECT_EQ(sink->finish()->adler32, compute_adler32(content));
-  const auto reader = *peers.open_reader(url, {ReplicaId{1}, make_record(content), 5, 700'000});
+  const auto reader = *peers.open_reader(node_id, url, {ReplicaId{1}, make_record(content), 5, 700'000});
   EXPECT_EQ(*read_content(*reader), content.substr(5, 700'000));
 }
 
 TEST_F(PeersTest, PassesOnTheNodesRefusal) {
-  const auto sink = *peers.open_sink(url, {.key = {ReplicaId{1}, kFileId}, .size = kCapacity});
-  EXPECT_EQ(peers.open_sink(url, {.key = {ReplicaId{2}, kFileId}, .size = 1}).error().code, ErrorCode::buffer_full);
-  EXPECT_EQ(peers.open_reader(url, {ReplicaId{1}, {kFileId}}).error().code, ErrorCode::not_on_disk);
+  const auto sink = *peers.open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}, .size = kCapacity});
+  EXPECT_EQ(peers.open_sink(node_id, url, {.key = {ReplicaId{2}, kFileId}, .size = 1}).error().code,
+            ErrorCode::buffer_full);
+  EXPECT_EQ(peers.open_reader(node_id, url, {ReplicaId{1}, {kFileId}}).error().code, ErrorCode::not_on_disk);
   EXPECT_TRUE(peers.is_reachable(url));
 }
 
 TEST_F(PeersTest, AvoidsAnUnresponsiveNodeUntilItAnswers) {
   is_paused = true;
-  EXPECT_EQ(peers.open_sink(url, {.key = {ReplicaId{1}, kFileId}}).error().code, ErrorCode::unavailable);
+  EXPECT_EQ(peers.open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}}).error().code, ErrorCode::unavailable);
   EXPECT_FALSE(peers.is_reachable(url));
   is_paused = false;
   for (int attempt = 0; attempt < 3000 && !peers.is_reachable(url); ++attempt) sleep_for(0.01);
@@ -223,7 +225,7 @@ TEST_F(PeersTest, AvoidsAnUnresponsiveNodeUntilItAnswers) {
 
 TEST_F(PeersTest, ForgetsAnUnresponsiveNodeThatWasRemoved) {
   is_paused = true;
-  EXPECT_FALSE(peers.open_sink(url, {.key = {ReplicaId{1}, kFileId}}));
+  EXPECT_FALSE(peers.open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}}));
   EXPECT_FALSE(peers.is_reachable(url));
   is_member = false;
   EXPECT_TRUE(http::wait_until([&] { return peers.is_reachable(url); }));

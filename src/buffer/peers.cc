@@ -8,6 +8,7 @@
 #include "buffer/replica_file.h"
 #include "common/clock.h"
 #include "common/fault_point.h"
+#include "node/addressing.h"
 
 namespace fta::buffer {
 namespace {
@@ -51,9 +52,9 @@ class Peers::Connection {
 
   // Runs an operation that opens the stream. Its failure makes the node unreachable.
   template <class Request, class Operation>
-  Status open(const char* method, const Request& request, Operation operation) {
+  Status open(NodeId node_id, const char* method, const Request& request, Operation operation) {
     const http::ClientRequest head{.method = method,
-                                   .url = url + kReplicaPath,
+                                   .url = url + kReplicaPath + node::format_recipient_query(node_id),
                                    .headers = {{kRequestHeader, format_json(request)}},
                                    .stop = stop.get_token()};
     stream = FTA_TRY(run_operation([&] { return operation(peers_.client_, head); }).or_else([&](const Error& error) {
@@ -87,8 +88,8 @@ class Peers::Sink final : public ReplicaSink {
  public:
   Sink(Peers& peers, const std::string& url) : connection_(peers, url) {}
 
-  Status open(const SinkRequest& request) {
-    FTA_TRY(connection_.open("PUT", request, [&](const http::Client& client, const http::ClientRequest& head) {
+  Status open(NodeId node_id, const SinkRequest& request) {
+    FTA_TRY(connection_.open(node_id, "PUT", request, [&](const http::Client& client, const http::ClientRequest& head) {
       return client.open_upload(head, request.size);
     }));
     if (FTA_TRY(connection_.run_operation([&] { return connection_.stream->await_continue(); }))) return {};
@@ -128,8 +129,8 @@ class Peers::Reader final : public ReplicaReader {
         buffer_bytes_(std::min(length, kBlockBytes)),
         buffer_(std::make_unique_for_overwrite<char[]>(buffer_bytes_)) {}
 
-  Status open(const ReadRequest& request) {
-    FTA_TRY(connection_.open("GET", request, std::mem_fn(&http::Client::open_download)));
+  Status open(NodeId node_id, const ReadRequest& request) {
+    FTA_TRY(connection_.open(node_id, "GET", request, std::mem_fn(&http::Client::open_download)));
     if (connection_.stream->get_head().is_success()) return {};
     return connection_.read_refusal();
   }
@@ -154,15 +155,17 @@ Peers::Peers(const http::Client& client, http::ClientOptions probe_options, doub
       is_member_(std::move(is_member)),
       prober_(run_periodically(kProbeIntervalS, [this](const std::stop_token&) { probe_nodes(); })) {}
 
-Result<std::unique_ptr<ReplicaSink>> Peers::open_sink(const std::string& url, const SinkRequest& request) {
+Result<std::unique_ptr<ReplicaSink>> Peers::open_sink(NodeId node_id, const std::string& url,
+                                                      const SinkRequest& request) {
   auto sink = std::make_unique<Sink>(*this, url);
-  FTA_TRY(sink->open(request));
+  FTA_TRY(sink->open(node_id, request));
   return sink;
 }
 
-Result<std::unique_ptr<ReplicaReader>> Peers::open_reader(const std::string& url, const ReadRequest& request) {
+Result<std::unique_ptr<ReplicaReader>> Peers::open_reader(NodeId node_id, const std::string& url,
+                                                          const ReadRequest& request) {
   auto reader = std::make_unique<Reader>(*this, url, request.length);
-  FTA_TRY(reader->open(request));
+  FTA_TRY(reader->open(node_id, request));
   return reader;
 }
 

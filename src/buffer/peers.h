@@ -26,9 +26,10 @@ class Peers {
   // it.
   Peers(const http::Client& client, http::ClientOptions probe_options, double probe_timeout_s, UrlPredicate is_member);
 
-  // `url` is a node's URL. Returns once the node has reserved the space.
-  Result<std::unique_ptr<ReplicaSink>> open_sink(const std::string& url, const SinkRequest& request);
-  Result<std::unique_ptr<ReplicaReader>> open_reader(const std::string& url, const ReadRequest& request);
+  // Any node at `url` other than `node_id` answers `unavailable`. Returns once the node has reserved the space.
+  Result<std::unique_ptr<ReplicaSink>> open_sink(NodeId node_id, const std::string& url, const SinkRequest& request);
+  Result<std::unique_ptr<ReplicaReader>> open_reader(NodeId node_id, const std::string& url,
+                                                     const ReadRequest& request);
 
   bool is_reachable(const std::string& url) const;
   // Returns once all `urls` are reachable, or after `timeout_s`.

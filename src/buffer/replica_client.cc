@@ -199,13 +199,13 @@ Result<std::unique_ptr<Upload>> ReplicaClient::place_upload(const catalog::NodeL
 
 Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_replica(NodeId node_id, const ReadRequest& request) {
   if (local_ != nullptr && node_id == context_.membership.get_node_id()) return local_->open_reader(request);
-  return peers_->open_reader(FTA_TRY(context_.membership.look_up_url(node_id)), request);
+  return peers_->open_reader(node_id, FTA_TRY(context_.membership.look_up_url(node_id)), request);
 }
 
 Result<std::unique_ptr<ReplicaSink>> ReplicaClient::open_sink(const NodeInfo& node, const SinkRequest& request) {
   if (local_ != nullptr && node.node_id == context_.membership.get_node_id()) return local_->open_sink(request);
   if (!is_reachable(node)) return make_error(ErrorCode::unavailable, "it does not answer");
-  return peers_->open_sink(node.url, request);
+  return peers_->open_sink(node.node_id, node.url, request);
 }
 
 bool ReplicaClient::is_reachable(const NodeInfo& node) const { return peers_->is_reachable(node.url); }

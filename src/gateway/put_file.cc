@@ -17,7 +17,7 @@ constexpr int64_t kTransferBytes = 256 << 10;
 class FileStorer {
  public:
   FileStorer(const Call& call, const StoreRequest& request, catalog::RequestIdentity identity)
-      : gateway_(call.gateway), request_(request) {
+      : gateway_(call.gateway), request_(request), verifier_(request.claims) {
     const std::string_view metadata = call.get_header("ArchiveMetadata");
     commit_ = {
         .identity = std::move(identity),
@@ -35,7 +35,7 @@ class FileStorer {
       if (upload.error().code == ErrorCode::unavailable) return tl::unexpected(upload.error());
       // A repeat gets its first outcome, and a conflict its own error, whatever the state of the buffer.
       const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(make_begin_operation()));
-      if (outcome.is_stored) return outcome;
+      if (outcome.is_stored) return verify_repeat(outcome);
       return tl::unexpected(upload.error());
     }
     const FileId file_id = (*upload)->get_file_id();
@@ -71,9 +71,14 @@ class FileStorer {
     FTA_FAULT_POINT("write.before_begin");
     auto previous = gateway_.get_catalog().call(begin);
     may_be_registered_ = previous ? !previous->is_stored : previous.error().is_retryable();
-    if (!previous || previous->is_stored) return previous;
+    if (!previous) return previous;
+    if (previous->is_stored) {
+      upload.reset();
+      return verify_repeat(*previous);
+    }
     FTA_FAULT_POINT("write.after_begin");
-    if (FTA_TRY(copy_source(*upload)) == 0) return commit_empty_file();
+    if (FTA_TRY(copy_source([&](std::string_view data) { return upload->write(data); })) == 0)
+      return commit_empty_file();
     const buffer::FileRecord file = FTA_TRY(upload->finish());
     commit_.file_id = file.file_id;
     commit_.size = file.size;
@@ -81,8 +86,26 @@ class FileStorer {
     return commit_file();
   }
 
-  // Returns the number of bytes copied, and sets commit_.crc32c.
-  Result<int64_t> copy_source(buffer::Upload& upload) {
+  // A repeat stores nothing, but its success must not confirm a checksum that the first request's file lacks.
+  Result<catalog::UploadOutcome> verify_repeat(const catalog::UploadOutcome& first) {
+    if (request_.claims.needs_content()) {
+      FTA_TRY(copy_source([&](std::string_view data) {
+        commit_.adler32 = compute_adler32(data, commit_.adler32);
+        return Status();
+      }));
+      FTA_TRY(check_same_content(first));
+    }
+    FTA_TRY(verifier_.verify_content(first.adler32, FTA_TRY(request_.parse_trailers())));
+    return first;
+  }
+
+  Status check_same_content(const catalog::UploadOutcome& outcome) const {
+    if (request_.claims.empty() || outcome.adler32 == commit_.adler32) return {};
+    return make_error(ErrorCode::digest_mismatch, "the first request with this Idempotency-Key stored other content");
+  }
+
+  // Passes the source to verifier_ and `sink`, and returns its size.
+  Result<int64_t> copy_source(const std::function<Status(std::string_view)>& sink) {
     const size_t buffer_size = std::min(request_.size.value_or(kTransferBytes), kTransferBytes);
     const auto buffer = std::make_unique_for_overwrite<char[]>(buffer_size);
     for (int64_t size = 0;;) {
@@ -90,8 +113,8 @@ class FileStorer {
       if (length == 0) return size;
       size += length;
       FTA_TRY(check_size(size));
-      commit_.crc32c = compute_crc32c({buffer.get(), length}, commit_.crc32c);
-      FTA_TRY(upload.write({buffer.get(), length}));
+      verifier_.add_content({buffer.get(), length});
+      FTA_TRY(sink({buffer.get(), length}));
     }
   }
 
@@ -100,14 +123,13 @@ class FileStorer {
     return commit_file();
   }
 
-  Result<catalog::UploadOutcome> commit_file() const {
-    if (request_.adler32 && *request_.adler32 != commit_.adler32) {
-      return make_error(ErrorCode::digest_mismatch, "Digest is {}, but the {} bytes received have {}",
-                        http::format_digest(*request_.adler32), commit_.size, http::format_digest(commit_.adler32));
-    }
+  Result<catalog::UploadOutcome> commit_file() {
+    FTA_TRY(verifier_.verify_content(commit_.adler32, FTA_TRY(request_.parse_trailers())));
+    commit_.crc32c = verifier_.get_crc32c();
     FTA_FAULT_POINT("write.before_commit");
     const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(commit_));
     FTA_FAULT_POINT("write.after_commit");
+    FTA_TRY(check_same_content(outcome));
     if (outcome.file_id == commit_.file_id) {
       gateway_.metrics.stored_files.Increment();
       gateway_.metrics.stored_bytes.Increment(outcome.size);
@@ -118,6 +140,7 @@ class FileStorer {
 
   Gateway& gateway_;
   const StoreRequest& request_;
+  http::DigestVerifier verifier_;
   catalog::CommitUpload commit_;
   bool may_be_registered_ = false;
 };
@@ -131,15 +154,23 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
   if (!if_none_match.empty() && if_none_match != "*") {
     return make_error(ErrorCode::invalid_argument, "If-None-Match on PUT must be *");
   }
+  const http::Headers& headers = call.exchange.get_request().headers;
+  FTA_TRY(http::check_identity_encoding(headers));
+  const http::IntegrityClaims claims = FTA_TRY(http::parse_integrity_claims(headers, http::MessageKind::request));
+  FTA_TRY(http::parse_digest(headers.join_values("Digest")));  // Must have the algorithm of the response's Digest.
+  const auto parse_trailers = [&] {
+    return http::parse_trailer_claims(claims, call.exchange.get_trailers(), http::MessageKind::request);
+  };
   const auto read_body = [&](std::span<char> buffer) -> Result<size_t> {
-    auto length = call.exchange.read(buffer);
+    auto length = call.exchange.read_batch(buffer);
     if (length || length.error().code != ErrorCode::unavailable) return length;
     return make_error(ErrorCode::invalid_argument, "the request body is incomplete: {}", length.error().message);
   };
   return store_file(call, {.size = call.exchange.get_request().content_length,
-                           .adler32 = FTA_TRY(http::parse_digest(call.get_header("Digest"))),
                            .is_exclusive = !if_none_match.empty(),
-                           .source = read_body});
+                           .source = read_body,
+                           .claims = claims,
+                           .parse_trailers = parse_trailers});
 }
 
 }  // namespace

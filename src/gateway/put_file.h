@@ -2,15 +2,18 @@
 #pragma once
 
 #include "gateway/call.h"
+#include "http/digests.h"
 
 namespace fta::gateway {
 
 struct StoreRequest {
-  std::optional<int64_t> size;      // Empty if unknown.
-  std::optional<uint32_t> adler32;  // If set, nothing is stored unless the bytes match.
-  bool is_exclusive = false;        // An existing file is precondition_failed.
-  // Fills its argument, or less at the end of the file. It is first called after the upload has been admitted.
+  std::optional<int64_t> size;  // Empty if unknown.
+  bool is_exclusive = false;    // An existing file is precondition_failed.
+  // Reads at least one byte, or returns 0 at the end of the file. It is first called after the upload is admitted.
   std::function<Result<size_t>(std::span<char>)> source;
+  // Nothing is stored unless the bytes match both. `parse_trailers` is called after the end of the file.
+  http::IntegrityClaims claims;
+  std::function<Result<http::IntegrityClaims>()> parse_trailers;
 };
 
 // Durably stores a file at call.path. Precondition: the caller has the permission `create` there.

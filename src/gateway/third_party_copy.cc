@@ -13,6 +13,9 @@
 namespace fta::gateway {
 namespace {
 
+using http::IntegrityClaims;
+using http::MessageKind;
+
 // Returns the TransferHeaderX fields of a request as X.
 Result<http::Headers> get_transfer_headers(const http::Request& request) {
   constexpr std::string_view kPrefix = "TransferHeader";
@@ -24,23 +27,47 @@ Result<http::Headers> get_transfer_headers(const http::Request& request) {
   for (const char* name : {"Host", "Content-Length", "Transfer-Encoding", "Connection", "Expect", "Range"}) {
     if (headers.find(name)) return make_error(ErrorCode::invalid_argument, "{}{} is not allowed", kPrefix, name);
   }
+  headers.set("Accept-Encoding", "identity");
   return headers;
+}
+
+// gfal2 never sends "true": it asks for verification by omitting the field.
+Result<bool> is_checksum_required(const Call& call) {
+  const std::string_view value = call.get_header("RequireChecksumVerification");
+  if (value.empty() || boost::iequals(value, "true")) return true;
+  if (boost::iequals(value, "false")) return false;
+  return make_error(ErrorCode::invalid_argument, "RequireChecksumVerification must be true or false");
+}
+
+// True for the COPY of RFC 4918, whose client takes any 2xx for success and does not read the body. rclone then deletes
+// a destination that differs from the source.
+bool is_plain_webdav_copy(const http::Headers& headers) {
+  return headers.find("Destination") && headers.find("Overwrite") &&
+         std::ranges::none_of(std::array{"Credential", "RequireChecksumVerification", "TransferHeaderAuthorization"},
+                              [&](const char* name) { return headers.find(name).has_value(); });
+}
+
+// True if `url` has the host and port at which the client reached this node.
+bool is_own_url(const Call& call, std::string_view url) {
+  return boost::istarts_with(url, get_public_url(call.gateway, call.exchange.get_request()) + "/");
 }
 
 // One COPY. Messages name the remote host only, since its URL can hold a credential.
 class Transfer {
  public:
-  Transfer(const Call& call, std::string_view url, http::Headers headers)
+  Transfer(const Call& call, std::string_view url, http::Headers headers, bool requires_checksum)
       : call_(call),
         remote_{.url = std::string(url), .headers = std::move(headers), .stop = call.exchange.get_stop_token()},
-        requires_checksum_(boost::iequals(call.get_header("RequireChecksumVerification"), "true")) {}
+        requires_checksum_(requires_checksum),
+        sends_markers_(!is_plain_webdav_copy(call.exchange.get_request().headers)) {}
 
   Status pull_file() {
     FTA_TRY(call_.principal.require_permission(auth::Permission::create, call_.path));
     FTA_TRY(check_url(remote_.url));
     const bool is_exclusive = FTA_TRY(call_.forbids_overwrite());
-    auto request = open_source();
+    auto request = open_source(FTA_TRY(parse_caller_claims()));
     if (!request) {
+      FTA_TRY(check_destination_is_replaceable(is_exclusive));
       // As a status, the source's error would seem to describe the destination.
       FTA_TRY(report_progress(0));
       return tl::unexpected(request.error());
@@ -57,12 +84,9 @@ class Transfer {
     if (entry.is_directory) return make_error(ErrorCode::is_a_directory, "{} is a directory", call_.path);
     const bool is_exclusive = FTA_TRY(call_.forbids_overwrite());
     FTA_TRY(require_disk_copy(call_, entry));
+    FTA_TRY(verify_stored_file(entry, FTA_TRY(parse_caller_claims())));
     FTA_TRY(report_progress(0));
-    FTA_TRY(send_file(entry, is_exclusive));
-    const std::optional<uint32_t> remote_adler32 = FTA_TRY(fetch_remote_adler32());
-    if (remote_adler32.value_or(entry.adler32) == entry.adler32) return {};
-    return make_error(ErrorCode::digest_mismatch, "the file has {}, but the destination reports {}",
-                      http::format_digest(entry.adler32), http::format_digest(*remote_adler32));
+    return verify_destination(entry, FTA_TRY(send_file(entry, is_exclusive)));
   }
 
   // Adds to the progress, and sends a performance marker if one is due. The first marker begins the 202 response.
@@ -71,7 +95,7 @@ class Transfer {
     transferred_bytes_ += byte_count;
     http::Exchange& exchange = call_.exchange;
     if (exchange.is_peer_closed()) return make_error(ErrorCode::cancelled, "the client closed the connection");
-    if (!is_final && get_monotonic_s() < next_marker_time_s_) return {};
+    if (!is_final && (!sends_markers_ || get_monotonic_s() < next_marker_time_s_)) return {};
     next_marker_time_s_ = get_monotonic_s() + kMarkerIntervalS;
     if (!exchange.has_begun_response()) FTA_TRY(exchange.begin_response(202, {{"Content-Type", "text/plain"}}, {}));
     return exchange.write(
@@ -82,6 +106,28 @@ class Transfer {
 
  private:
   using StreamPointer = std::unique_ptr<http::Stream>;
+
+  // How a destination answered PUT with a success status.
+  enum class PutAnswer {
+    before_body,  // It has not received the file.
+    ambiguous,    // 200 after a redirect, which a login page answers too.
+    stored
+  };
+
+  // Integrity fields of the COPY itself, and those to be forwarded, describe the file.
+  Result<IntegrityClaims> parse_caller_claims() const {
+    auto claims = FTA_TRY(http::parse_integrity_claims(call_.exchange.get_request().headers, MessageKind::request));
+    claims.merge(FTA_TRY(http::parse_integrity_claims(remote_.headers, MessageKind::request)));
+    if (!claims.trailer_names.empty()) return make_error(ErrorCode::invalid_argument, "COPY does not support Trailer");
+    return claims;
+  }
+
+  // A refusal must take precedence over a failure of the source, after which gfal2 deletes the destination.
+  Status check_destination_is_replaceable(bool is_exclusive) const {
+    if (!is_exclusive && call_.principal.has_permission(auth::Permission::modify, call_.path)) return {};
+    if (!call_.gateway.get_catalog().call(catalog::LookUpEntry{.path = call_.path})) return {};
+    return make_overwrite_error(call_.path, is_exclusive);
+  }
 
   Status check_url(const std::string& text) const {
     const auto url = http::parse_url(text);
@@ -106,67 +152,102 @@ class Transfer {
     return std::string(target.buffer());
   }
 
-  // Calls `send`, which must read the response head, until the response is not a redirect. It must then be a success.
+  // Calls `send`, which must read the response head, until the response is not a redirect.
   Result<StreamPointer> follow_redirects(
       http::ClientRequest request, const std::function<Result<StreamPointer>(const http::ClientRequest&)>& send) const {
     constexpr int kMaxRedirectCount = 5;
     for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
       StreamPointer stream = FTA_TRY(send(request));
       const http::Response& head = stream->get_head();
-      if (head.status == 200 || (request.method == "PUT" && (head.status == 201 || head.status == 204))) return stream;
-      if (head.status / 100 != 3 || !head.headers.find("Location")) {
-        return make_error(ErrorCode::unavailable, "the remote server answered {} with status {}", request.method,
-                          head.status);
-      }
+      // After PUT, the target of 303 is a page about the outcome, not another location of the file.
+      const bool is_redirect = head.status / 100 == 3 && (head.status != 303 || request.method != "PUT");
+      if (!is_redirect || !head.headers.find("Location")) return stream;
       request.url = FTA_TRY(resolve_redirect(request.url, head.headers.get("Location")));
     }
     return make_error(ErrorCode::unavailable, "the remote server redirected more than {} times", kMaxRedirectCount);
   }
 
-  Result<StreamPointer> open_download(const http::ClientRequest& request) const {
+  static tl::unexpected<Error> make_status_error(std::string_view method, int status) {
+    return make_error(ErrorCode::unavailable, "the remote server answered {} with status {}", method, status);
+  }
+
+  // Sends GET or HEAD. The response can have any status.
+  Result<StreamPointer> open_remote_file(const char* method, bool requests_digest) const {
+    http::ClientRequest request = remote_;
+    request.method = method;
+    if (requests_digest) request.headers.set("Want-Digest", "adler32");
     return follow_redirects(request,
                             [&](const auto& next) { return call_.gateway.external_client.open_download(next); });
   }
 
-  // Asks with HEAD, because a server without checksums may fail any request that has Want-Digest.
-  Result<std::optional<uint32_t>> fetch_remote_adler32() const {
-    http::ClientRequest request = remote_;
-    request.method = "HEAD";
-    request.headers.set("Want-Digest", "adler32");
-    const auto stream = open_download(request);
-    const auto adler32 =
-        http::parse_digest(stream ? (*stream)->get_head().headers.get("Digest") : "").value_or(std::nullopt);
-    if (adler32 || !requires_checksum_) return adler32;
-    return make_error(ErrorCode::digest_mismatch, "RequireChecksumVerification is true, but {}",
-                      stream ? "the remote server reports no Adler-32" : stream.error().message);
+  // Returns an empty response with status 0 if the request fails.
+  http::Response fetch_remote_head() const {
+    const auto stream = open_remote_file("HEAD", /*requests_digest=*/true);
+    return stream ? (*stream)->get_head() : http::Response{.status = 0};
   }
 
-  Result<StoreRequest> open_source() {
-    const std::optional<uint32_t> adler32 = FTA_TRY(fetch_remote_adler32());
-    const std::shared_ptr<http::Stream> stream = FTA_TRY(open_download(remote_));
-    if (!adler32 && !stream->get_content_length()) {
+  static Result<IntegrityClaims> parse_head_claims(const http::Response& head) {
+    if (head.status != 200) return IntegrityClaims();
+    FTA_TRY(http::check_identity_encoding(head.headers));
+    return http::parse_integrity_claims(head.headers, MessageKind::response_to_head);
+  }
+
+  Status check_checksum_requirement(bool has_checksum) const {
+    if (has_checksum || !requires_checksum_) return {};
+    return make_error(ErrorCode::digest_mismatch,
+                      "the remote server reports no Adler-32 or other supported checksum, "
+                      "and RequireChecksumVerification is not false");
+  }
+
+  Result<StoreRequest> open_source(IntegrityClaims claims) {
+    claims.merge(FTA_TRY(parse_head_claims(fetch_remote_head())));
+    auto download = open_remote_file("GET", /*requests_digest=*/claims.empty());
+    // A server without checksums may fail any request that has Want-Digest.
+    if (claims.empty() && (!download || (*download)->get_head().status != 200)) {
+      download = open_remote_file("GET", /*requests_digest=*/false);
+    }
+    const std::shared_ptr<http::Stream> stream = FTA_TRY(std::move(download));
+    const http::Response& head = stream->get_head();
+    if (head.status != 200) return make_status_error("GET", head.status);
+    FTA_TRY(http::check_identity_encoding(head.headers));
+    claims.merge(FTA_TRY(http::parse_integrity_claims(head.headers, MessageKind::response)));
+    const auto check_verifiable = [this, stream](bool has_checksum) -> Status {
+      FTA_TRY(check_checksum_requirement(has_checksum));
+      if (has_checksum || stream->get_content_length()) return {};
       return make_error(ErrorCode::unavailable,
                         "the source has neither Content-Length nor Digest to detect truncation");
-    }
+    };
+    FTA_TRY(check_verifiable(!claims.empty()));
     const auto read_source = [this, stream](std::span<char> buffer) -> Result<size_t> {
       FTA_TRY(report_progress(0));
-      const size_t length = FTA_TRY(stream->read(buffer));
+      const size_t length = FTA_TRY(stream->read_batch(buffer));
       transferred_bytes_ += length;
       return length;
     };
-    return StoreRequest{.size = stream->get_content_length(), .adler32 = adler32, .source = read_source};
+    const auto parse_trailers = [claims, stream, check_verifiable]() -> Result<IntegrityClaims> {
+      auto trailer_claims = FTA_TRY(http::parse_trailer_claims(claims, stream->get_trailers(), MessageKind::response));
+      FTA_TRY(check_verifiable(!claims.digests.empty() || !trailer_claims.digests.empty()));
+      return trailer_claims;
+    };
+    return StoreRequest{.size = stream->get_content_length(),
+                        .source = read_source,
+                        .claims = std::move(claims),
+                        .parse_trailers = parse_trailers};
   }
 
-  Status send_file(const catalog::Entry& entry, bool is_exclusive) {
+  Result<PutAnswer> send_file(const catalog::Entry& entry, bool is_exclusive) {
     http::ClientRequest request = remote_;
     request.method = "PUT";
     request.headers.set("Digest", http::format_digest(entry.adler32));
     if (is_exclusive) request.headers.set("If-None-Match", "*");
-    const std::vector<ByteRange> ranges(entry.size > 0 ? 1 : 0, {0, entry.size});
-    FTA_TRY(follow_redirects(request, [&](const http::ClientRequest& next) -> Result<StreamPointer> {
+    bool is_sent = false;
+    bool is_redirected = false;
+    const auto send_request = [&](const http::ClientRequest& next) -> Result<StreamPointer> {
+      is_redirected = next.url != remote_.url;
       StreamPointer stream = FTA_TRY(call_.gateway.external_client.open_upload(next, entry.size, entry.size > 0));
-      if (FTA_TRY(stream->await_continue())) {
-        FTA_TRY(read_ranges(call_.gateway, entry, ranges, [&](size_t, std::string_view data) -> Status {
+      is_sent = FTA_TRY(stream->await_continue());
+      if (is_sent) {
+        FTA_TRY(read_stored_file(entry, [&](size_t, std::string_view data) -> Status {
           FTA_TRY(stream->write(data));
           return report_progress(data.size());
         }));
@@ -174,13 +255,52 @@ class Transfer {
       }
       FTA_TRY(stream->read_head());
       return stream;
-    }));
-    return {};
+    };
+    const int status = FTA_TRY(follow_redirects(request, send_request))->get_head().status;
+    if (status != 200 && status != 201 && status != 204) return make_status_error("PUT", status);
+    if (!is_sent) return PutAnswer::before_body;
+    return status == 200 && is_redirected ? PutAnswer::ambiguous : PutAnswer::stored;
+  }
+
+  // Compares all that HEAD reports with `entry`. A destination can refuse HEAD, as for a URL that is signed for PUT.
+  Status verify_destination(const catalog::Entry& entry, PutAnswer answer) const {
+    const http::Response head = fetch_remote_head();
+    const IntegrityClaims claims = FTA_TRY(parse_head_claims(head));
+    FTA_TRY(verify_stored_file(entry, claims));
+    if (answer == PutAnswer::before_body) {
+      return make_error(ErrorCode::unavailable, "the destination reported success before it received the file");
+    }
+    if (head.status == 404 || head.status == 410) return make_status_error("HEAD", head.status);
+    const std::string_view size = head.status == 200 ? head.headers.get("Content-Length") : "";
+    if (!size.empty() && size != std::to_string(entry.size)) {
+      return make_error(ErrorCode::digest_mismatch, "the file has {} bytes, but the destination reports {}", entry.size,
+                        size);
+    }
+    if (answer == PutAnswer::ambiguous && size.empty() && claims.empty()) {
+      return make_error(ErrorCode::unavailable, "the destination redirected PUT, and HEAD does not confirm the file");
+    }
+    return check_checksum_requirement(!claims.empty());
+  }
+
+  Status verify_stored_file(const catalog::Entry& entry, const IntegrityClaims& claims) const {
+    http::DigestVerifier verifier(claims);
+    if (claims.needs_content()) {
+      FTA_TRY(read_stored_file(entry, [&](size_t, std::string_view data) {
+        verifier.add_content(data);
+        return Status();
+      }));
+    }
+    return verifier.verify_content(entry.adler32);
+  }
+
+  Status read_stored_file(const catalog::Entry& entry, const RangeSink& sink) const {
+    return read_ranges(call_.gateway, entry, std::vector<ByteRange>(entry.size > 0 ? 1 : 0, {0, entry.size}), sink);
   }
 
   const Call& call_;
   http::ClientRequest remote_;
   const bool requires_checksum_;
+  const bool sends_markers_;  // Otherwise the response begins after the copy, so that a failure has its own status.
   int64_t transferred_bytes_ = 0;
   double next_marker_time_s_ = 0;
 };
@@ -210,8 +330,12 @@ Status handle_copy(const Call& call) {
   if (const auto credential = call.get_header("Credential"); !credential.empty() && credential != "none") {
     return make_error(ErrorCode::invalid_argument, "Credential must be none; send TransferHeaderAuthorization");
   }
+  if (is_own_url(call, destination) && call.get_header("TransferHeaderAuthorization").empty()) {
+    return call.respond_with_error(
+        {ErrorCode::invalid_argument, "COPY within the archive needs TransferHeaderAuthorization"}, 501);
+  }
   Transfer transfer(call, source.empty() ? destination : source,
-                    FTA_TRY(get_transfer_headers(call.exchange.get_request())));
+                    FTA_TRY(get_transfer_headers(call.exchange.get_request())), FTA_TRY(is_checksum_required(call)));
   const Status status = source.empty() ? transfer.push_file() : transfer.pull_file();
   if (!status && !call.exchange.has_begun_response()) {
     return call.respond_with_error(status.error(), get_upload_status(status.error()));

@@ -38,7 +38,7 @@ Status handle_mkcol(const Call& call) {
   if (!call.principal.has_permission_at_or_below(auth::Permission::create, call.path)) {
     return call.principal.require_permission(auth::Permission::create, call.path);
   }
-  if (char byte = 0; FTA_TRY(call.exchange.read({&byte, 1})) > 0) {
+  if (char byte = 0; FTA_TRY(call.exchange.read_some({&byte, 1})) > 0) {
     return call.respond_with_error({ErrorCode::invalid_argument, "MKCOL takes no body"}, 415);
   }
   const auto outcome = call.gateway.get_catalog().call(catalog::MakeDirectory{FTA_TRY(call.get_identity()), call.path});

@@ -150,6 +150,7 @@ class PooledStream final : public Stream {
   std::optional<int64_t> get_content_length() const override { return content_length_; }
 
   std::optional<int64_t> get_unread_bytes() const override { return connection_->get_unread_bytes(); }
+  const Headers& get_trailers() const override { return connection_->get_trailers(); }
 
   Result<size_t> read_some(std::span<char> buffer) override {
     FTA_TRY(read_head());
@@ -234,6 +235,10 @@ class PooledStream final : public Stream {
 
 Result<size_t> Stream::read(std::span<char> buffer) {
   return fill_buffer([this](auto part) { return read_some(part); }, buffer);
+}
+
+Result<size_t> Stream::read_batch(std::span<char> buffer) {
+  return fill_buffer([this](auto part) { return read_some(part); }, buffer, kMaxBatchDelayS);
 }
 
 Result<Response> Stream::read_response(size_t max_bytes) {

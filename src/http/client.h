@@ -55,6 +55,10 @@ class Stream {
   virtual Result<size_t> read_some(std::span<char> buffer) = 0;
   // Fills `buffer`, or less at the end of the body.
   Result<size_t> read(std::span<char> buffer);
+  // Like read_some, but fills `buffer` unless the body ends or arrives slowly. For bytes that are forwarded.
+  Result<size_t> read_batch(std::span<char> buffer);
+  // The fields that follow a chunked body. Complete once a read has returned 0.
+  virtual const Headers& get_trailers() const = 0;
   // Returns the head and the remaining body, or too_large.
   Result<Response> read_response(size_t max_bytes = size_t{1} << 30);
 

@@ -5,6 +5,8 @@
 #include <boost/container/small_vector.hpp>
 #include <cstring>
 
+#include "common/clock.h"
+
 namespace fta::http {
 
 namespace beast = boost::beast;
@@ -17,6 +19,7 @@ class MessageParser {
   virtual size_t parse(std::string_view input, beast::error_code& error) = 0;
 
   Head head;
+  Headers trailers;
   bool is_head_complete = false;
   bool is_complete = false;
   bool is_chunked = false;
@@ -59,7 +62,7 @@ class BeastParser final : public MessageParser, beast::http::basic_parser<kIsReq
     head.is_http_1_1 = version == 11;
   }
   void on_field_impl(beast::http::field, Text name, Text value, Code&) override {
-    if (!is_head_complete) head.headers.add(name, value);
+    (is_head_complete ? trailers : head.headers).add(name, value);
   }
   void on_header_impl(Code& error) override {
     is_head_complete = true;
@@ -171,6 +174,8 @@ Result<size_t> Connection::read_chunks(std::span<char> buffer) {
   return buffer.size() - parser_->chunk_output.size();
 }
 
+const Headers& Connection::get_trailers() const { return parser_->trailers; }
+
 Status Connection::begin_message(std::string start, const Headers& headers, Framing framing,
                                  std::optional<int64_t> content_length) {
   for (const auto& [name, value] : headers) {
@@ -227,12 +232,13 @@ Status Connection::finish_message() {
       make_error(ErrorCode::internal, "the body is {} bytes short of Content-Length", unwritten_bytes_));
 }
 
-Result<size_t> fill_buffer(const ReadFunction& read_some, std::span<char> buffer) {
+Result<size_t> fill_buffer(const ReadFunction& read_some, std::span<char> buffer, double max_delay_s) {
+  const double deadline_s = get_monotonic_s() + max_delay_s;
   size_t filled_bytes = 0;
   while (filled_bytes < buffer.size()) {
     const size_t size = FTA_TRY(read_some(buffer.subspan(filled_bytes)));
-    if (size == 0) break;
     filled_bytes += size;
+    if (size == 0 || get_monotonic_s() > deadline_s) break;
   }
   return filled_bytes;
 }

@@ -7,6 +7,8 @@
 namespace fta::http {
 
 inline constexpr size_t kMaxHeadBytes = 64 << 10;
+// Waiting for a full buffer from a slow sender would make the next hop time out.
+inline constexpr double kMaxBatchDelayS = 0.05;
 
 struct Head {
   std::string method;  // Requests only.
@@ -41,6 +43,7 @@ class Connection {
   Result<size_t> read_body(std::span<char> buffer);
   // Empty if the body's length is unknown and its end has not been reached.
   std::optional<int64_t> get_unread_bytes() const { return unread_bytes_; }
+  const Headers& get_trailers() const;
 
   // Queues a head, which the next write, flush or finish_message sends. `start` is the start line and any fields that
   // the caller controls, each ending in CRLF.
@@ -72,7 +75,9 @@ class Connection {
 
 // Implement read() and read-to-end for the server's and the client's bodies.
 using ReadFunction = std::function<Result<size_t>(std::span<char>)>;
-Result<size_t> fill_buffer(const ReadFunction& read_some, std::span<char> buffer);
+// Starts no further read after `max_delay_s`.
+Result<size_t> fill_buffer(const ReadFunction& read_some, std::span<char> buffer,
+                           double max_delay_s = std::numeric_limits<double>::infinity());
 Result<std::string> read_to_end(const ReadFunction& read_some, std::optional<int64_t> declared_bytes, size_t max_bytes);
 
 std::string_view get_reason_phrase(int status);

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <strings.h>
 
+#include "common/checksum.h"
 #include "common/clock.h"
+#include "http/digests.h"
 
 namespace fta::http {
 namespace {
@@ -84,6 +86,10 @@ class ConnectionExchange final : public Exchange {
   bool is_peer_closed() const override { return connection_.get_socket().is_peer_closed(); }
   std::stop_token get_stop_token() const override { return stop_; }
   void set_io_timeout(double timeout_s) override { connection_.get_socket().set_timeout(timeout_s); }
+  void set_reader_liveness_check(std::function<bool()> is_alive) override {
+    connection_.get_socket().set_reader_liveness_check(std::move(is_alive));
+  }
+  const Headers& get_trailers() const override { return connection_.get_trailers(); }
   int get_status() const { return status_; }
 
   // Completes or aborts the response after a handler returned `result`. Returns true if another request can follow.
@@ -173,8 +179,8 @@ Status reject_head(Exchange& exchange, const Error& error) {
 
 }  // namespace
 
-Result<size_t> Exchange::read(std::span<char> buffer) {
-  return fill_buffer([this](auto part) { return read_some(part); }, buffer);
+Result<size_t> Exchange::read_batch(std::span<char> buffer) {
+  return fill_buffer([this](auto part) { return read_some(part); }, buffer, kMaxBatchDelayS);
 }
 
 Result<std::string> Exchange::read_body(size_t max_bytes) {
@@ -183,7 +189,13 @@ Result<std::string> Exchange::read_body(size_t max_bytes) {
     FTA_TRY(charge_buffered_bytes(byte_count));
     return byte_count;
   };
-  return read_to_end(read_part, get_request().content_length, max_bytes);
+  const IntegrityClaims claims = FTA_TRY(parse_integrity_claims(get_request().headers, MessageKind::request));
+  std::string body = FTA_TRY(read_to_end(read_part, get_request().content_length, max_bytes));
+  const IntegrityClaims trailer_claims = FTA_TRY(parse_trailer_claims(claims, get_trailers(), MessageKind::request));
+  DigestVerifier verifier(claims);
+  verifier.add_content(body);
+  FTA_TRY(verifier.verify_content(compute_adler32(body), trailer_claims));
+  return body;
 }
 
 Status Exchange::send_response(const Response& response) {

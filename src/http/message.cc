@@ -69,11 +69,11 @@ std::string make_printable(std::string_view text) {
 }
 
 ErrorCode get_error_code(int status) {
+  if (status == 404 || status == 429 || status == 502) return ErrorCode::unavailable;
   for (const auto& [code, code_status] : kStatuses) {
     if (code_status == status) return code;
   }
   if (status == 408) return ErrorCode::timeout;
-  if (status == 429 || status == 502) return ErrorCode::unavailable;
   return status >= 400 && status < 500 ? ErrorCode::invalid_argument : ErrorCode::internal;
 }
 
@@ -84,6 +84,14 @@ std::optional<std::string_view> Headers::find(std::string_view name) const {
     if (equals_ignoring_case(field.first, name)) return field.second;
   }
   return {};
+}
+
+std::string Headers::join_values(std::string_view name) const {
+  std::string list;
+  for (const Field& field : fields_) {
+    if (equals_ignoring_case(field.first, name)) list.append(list.empty() ? "" : ", ").append(field.second);
+  }
+  return list;
 }
 
 void Headers::set(std::string_view name, std::string_view value) {
@@ -167,7 +175,7 @@ Result<std::optional<uint32_t>> parse_digest(std::string_view field) {
     if (error == std::errc() && end == digits.end()) return adler32;
     return make_error(ErrorCode::invalid_argument, "the adler32 value of Digest must be 8 hexadecimal digits");
   }
-  return make_error(ErrorCode::invalid_argument, "Digest has no adler32 value; no other algorithm is supported");
+  return make_error(ErrorCode::invalid_argument, "Digest has no adler32 value; add one, or send Repr-Digest");
 }
 
 std::string format_digest(uint32_t adler32) { return fmt::format("adler32={:08x}", adler32); }

@@ -27,6 +27,8 @@ class Headers {
   std::optional<std::string_view> find(std::string_view name) const;
   // Returns the first value of `name`, or "" if it is absent.
   std::string_view get(std::string_view name) const { return find(name).value_or(""); }
+  // Returns all values of `name` as one comma-separated list.
+  std::string join_values(std::string_view name) const;
   // Replaces every value of `name`.
   void set(std::string_view name, std::string_view value);
   void add(std::string_view name, std::string_view value) { fields_.emplace_back(name, value); }
@@ -75,7 +77,7 @@ Result<Query> parse_query(std::string_view text);
 std::vector<std::string> split_list(std::string_view field);
 
 // Returns the Adler-32 in a Digest field, or nullopt for an empty field. A field without a valid Adler-32 is
-// invalid_argument, because the client expects a check that cannot be made.
+// invalid_argument.
 Result<std::optional<uint32_t>> parse_digest(std::string_view field);
 std::string format_digest(uint32_t adler32);
 
@@ -90,7 +92,8 @@ int get_http_status(ErrorCode code);
 // Returns the RFC 7807 form of `error`, with `status` in place of get_http_status(error.code) if it is given.
 Response make_problem_response(const Error& error, std::optional<int> status = {});
 
-// The inverse of make_problem_response. For another body, the status alone selects the code.
+// The inverse of make_problem_response. For another body, the status alone selects the code, except that 404 is
+// `unavailable`: only the catalog knows that a file does not exist, and this is another program's answer.
 Error parse_problem_response(const Response& response);
 
 template <class T>

@@ -52,8 +52,9 @@ TEST(MessageTest, ProblemResponseIsValidForAnInvalidMessage) {
 
 TEST(MessageTest, MapsTheStatusOfAnotherServer) {
   const Error error = parse_problem_response({404, {}, "<html>"});
-  EXPECT_EQ(error.code, ErrorCode::not_found);
+  EXPECT_EQ(error.code, ErrorCode::unavailable);
   EXPECT_EQ(error.message, "HTTP 404 Not Found");
+  EXPECT_EQ(parse_problem_response({403, {}, "<html>"}).code, ErrorCode::permission_denied);
 }
 
 TEST(Digest, FindsAdler32InAList) {

@@ -35,7 +35,7 @@ Status Router::dispatch_request(Exchange& exchange) const {
   lock.unlock();
 
   if (handler) return (*handler)(exchange);
-  if (allowed_methods.empty()) return make_error(ErrorCode::not_found, "no route for path {}", request.path);
+  if (allowed_methods.empty()) return make_error(ErrorCode::unavailable, "this node does not serve {}", request.path);
   Response response = make_problem_response(
       {ErrorCode::invalid_argument, fmt::format("method {} is not allowed on {}", request.method, request.path)}, 405);
   response.headers.add("Allow", allowed_methods);

@@ -41,9 +41,12 @@ class Exchange {
   virtual Status accept_body() = 0;
   // Reads at least one byte of the body, or returns 0 at its end. A truncated body is an error.
   virtual Result<size_t> read_some(std::span<char> buffer) = 0;
-  // Fills `buffer`, or less at the end of the body.
-  Result<size_t> read(std::span<char> buffer);
-  // Returns the remaining body. Errors: too_large; unavailable beyond ServerOptions::max_buffered_body_bytes.
+  // Like read_some, but fills `buffer` unless the body ends or arrives slowly. For bytes that are forwarded.
+  Result<size_t> read_batch(std::span<char> buffer);
+  // The fields that follow a chunked body. Complete once a read has returned 0.
+  virtual const Headers& get_trailers() const = 0;
+  // Returns the whole body, verified against the request's integrity fields. Errors: those of DigestVerifier;
+  // too_large; unavailable beyond ServerOptions::max_buffered_body_bytes.
   Result<std::string> read_body(size_t max_bytes = kMaxJsonBodyBytes);
   template <class T = json::value>
   Result<T> read_json(size_t max_bytes = kMaxJsonBodyBytes) {
@@ -70,6 +73,8 @@ class Exchange {
   virtual std::stop_token get_stop_token() const = 0;
   // Replaces ServerOptions::io_timeout_s for the rest of this exchange.
   virtual void set_io_timeout(double timeout_s) = 0;
+  // While `is_alive` returns true, a client that does not read its responses causes no timeout on this connection.
+  virtual void set_reader_liveness_check(std::function<bool()> is_alive) = 0;
 
  private:
   // Counts `byte_count` more bytes of read_body until the exchange ends.
@@ -85,7 +90,8 @@ class Router {
  public:
   // `method` "*" matches any method. A `path` that ends in "/" also matches every path below it. The longest path wins.
   void add_route(std::string method, std::string path, Handler handler);
-  // Handles the requests whose path matches no route. The default answers 404.
+  // Handles the requests whose path matches no route. The default answers `unavailable`, because a client that reached
+  // the wrong node would take 404 for the absence of its file.
   void set_fallback(Handler handler);
 
   Status dispatch_request(Exchange& exchange) const;

@@ -235,7 +235,7 @@ TEST_F(ServerTest, RoutesByLongestPathAndMethod) {
   router.add_route("GET", "/a/", create_handler("get"));
   router.add_route("GET", "/a/b", create_handler("exact"));
   router.add_route("POST", "/c", create_handler("post"));
-  EXPECT_THAT(get_body("GET", "/ab"), HasSubstr("not-found"));
+  EXPECT_THAT(get_body("GET", "/ab"), HasSubstr("urn:fta:problem:unavailable"));
   router.set_fallback(create_handler("fallback"));
   EXPECT_EQ(get_body("GET", "/ab"), "fallback");
   EXPECT_EQ(get_body("GET", "/a/b"), "exact");

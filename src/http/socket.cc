@@ -1,10 +1,12 @@
 #include "http/socket.h"
 
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -47,6 +49,11 @@ void limit_send_buffer(int descriptor) {
 bool has_event(int descriptor, short events) {
   pollfd request{descriptor, events, 0};
   return poll(&request, 1, 0) > 0;
+}
+
+int get_unacknowledged_bytes(int descriptor) {
+  int byte_count = 0;
+  return ioctl(descriptor, SIOCOUTQ, &byte_count) == 0 ? byte_count : 0;
 }
 
 Result<AddressList> resolve_host(const std::string& host, int port) {
@@ -233,14 +240,26 @@ tl::unexpected<Error> Socket::make_failure(std::string_view operation, std::stri
   return make_error(ErrorCode::unavailable, "{} {}: {}", operation, peer_name_, cause);
 }
 
+// The kernel reports POLLOUT only when a third of the send buffer is free, which can take a slow reader many timeouts.
+// So a long wait samples the send queue.
 Status Socket::wait_for(short events, std::string_view operation) const {
-  const double timeout_s = std::min(timeout_s_, deadline_s_ - get_monotonic_s());
-  const int timeout_ms = static_cast<int>(std::clamp<double>(std::ceil(timeout_s * 1000), 0, INT_MAX));
-  pollfd request{descriptor_, events, 0};
-  int ready_count = 0;
-  while ((ready_count = poll(&request, 1, timeout_ms)) < 0 && errno == EINTR) continue;
-  if (ready_count < 0 || stop_.stop_requested()) return make_failure(operation, describe_errno());
-  if (ready_count > 0) return {};
+  constexpr int kSamplesPerTimeout = 8;
+  int previous_bytes = 0;
+  double now_s = get_monotonic_s();
+  double expiry_s = std::min(now_s + timeout_s_, deadline_s_);
+  do {
+    const double wait_ms = std::ceil(1000 * std::min(timeout_s_ / kSamplesPerTimeout, expiry_s - now_s));
+    pollfd request{descriptor_, events, 0};
+    const int ready_count = poll(&request, 1, static_cast<int>(std::clamp<double>(wait_ms, 0, INT_MAX)));
+    if ((ready_count < 0 && errno != EINTR) || stop_.stop_requested()) return make_failure(operation, describe_errno());
+    if (ready_count > 0) return {};
+    now_s = get_monotonic_s();
+    const int queued_bytes = get_unacknowledged_bytes(descriptor_);
+    if (queued_bytes < previous_bytes || (queued_bytes > 0 && is_reader_alive_ && is_reader_alive_())) {
+      expiry_s = std::min(now_s + timeout_s_, deadline_s_);
+    }
+    previous_bytes = queued_bytes;
+  } while (now_s < expiry_s);
   return make_error(ErrorCode::timeout, "{} {}: timed out after {:.3g} s", operation, peer_name_, timeout_s_);
 }
 

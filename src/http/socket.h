@@ -33,8 +33,11 @@ class Socket {
   // Performs the server's handshake if `expected_host` is empty, and otherwise the client's.
   Status start_tls(const TlsContext& context, const std::string& expected_host = {});
 
-  // Each later wait lasts at most `timeout_s`, and none goes beyond `total_s` from now.
+  // Each later wait ends after `timeout_s` without progress, and none goes beyond `total_s` from now. The peer's
+  // acknowledgment of sent bytes is progress.
   void set_timeout(double timeout_s, double total_s = std::numeric_limits<double>::infinity());
+  // While sent bytes are unacknowledged, `is_alive` returning true counts as progress too.
+  void set_reader_liveness_check(std::function<bool()> is_alive) { is_reader_alive_ = std::move(is_alive); }
   // Shuts the socket down when `stop` is requested. Replaces the previous token.
   void set_stop_token(const std::stop_token& stop);
 
@@ -61,6 +64,7 @@ class Socket {
   SSL* tls_ = nullptr;
   double timeout_s_ = std::numeric_limits<double>::infinity();
   double deadline_s_ = std::numeric_limits<double>::infinity();
+  std::function<bool()> is_reader_alive_;
   std::stop_token stop_;
   std::optional<std::stop_callback<std::function<void()>>> stop_callback_;
 };

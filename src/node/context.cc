@@ -1,5 +1,7 @@
 #include "node/context.h"
 
+#include "node/addressing.h"
+
 namespace fta::node {
 
 void NodeContext::add_route(std::string method, std::string path, auth::Permission permission,
@@ -8,6 +10,11 @@ void NodeContext::add_route(std::string method, std::string path, auth::Permissi
                    [*this, permission, handler = std::move(handler)](http::Exchange& exchange) -> Status {
                      const auto principal = FTA_TRY(authenticate_request(exchange.get_request()));
                      FTA_TRY(principal->require_permission(permission));
+                     if (permission == auth::Permission::internal) {
+                       // A gateway with a slow client reads in rare bursts, and a timeout would release its replica
+                       // (P4).
+                       exchange.set_reader_liveness_check(std::bind_front(is_sender_alive, *this, principal->subject));
+                     }
                      return handler(exchange, *principal);
                    });
 }

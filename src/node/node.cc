@@ -8,6 +8,8 @@
 #include <cmath>
 #include <fstream>
 
+#include "node/addressing.h"
+
 namespace fta::node {
 namespace {
 
@@ -70,7 +72,7 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
   node->tokens_ = FTA_TRY(auth::TokenAuthority::load(node->config_));
   // The token has no expiry, so that a clock jump cannot separate the nodes.
   std::string token =
-      FTA_TRY(node->tokens_->create_token({"node:" + node->node_config_.name, "fta.internal", std::nullopt}));
+      FTA_TRY(node->tokens_->create_token({format_node_subject(node_config.name), "fta.internal", std::nullopt}));
   node->client_ = http::Client(make_client_options(node->config_, std::move(token)));
   node->membership_ = FTA_TRY(catalog::Membership::join(node->config_, node->node_config_));
   node->context_.emplace(NodeContext{node->config_, node->node_config_, *node->membership_, node->router_,
@@ -81,6 +83,10 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
 
 Result<std::unique_ptr<http::Server>> Node::start_server() {
   const Settings& settings = config_.settings;
+  const auto handle_request = [this](http::Exchange& exchange) -> Status {
+    FTA_TRY(check_recipient(get_context(), exchange.get_request()));
+    return router_.dispatch_request(exchange);
+  };
   return http::Server::start({.listen_address = node_config_.listen_address,
                               .port = node_config_.port,
                               .max_connections = settings.max_connections,
@@ -90,7 +96,7 @@ Result<std::unique_ptr<http::Server>> Node::start_server() {
                               .tls_key_file = settings.tls_key_file,
                               .allow_plaintext = settings.allow_plaintext,
                               .on_exchange = create_request_observer(metrics_)},
-                             router_);
+                             handle_request);
 }
 
 }  // namespace fta::node

@@ -1,6 +1,8 @@
 """HTTP third-party copy between a running cluster and servers on loopback."""
 
 import contextlib
+import gzip
+import hashlib
 import http.server
 import os
 import pathlib
@@ -10,6 +12,7 @@ import subprocess
 import tempfile
 import threading
 import types
+import zlib
 
 import pytest
 import requests
@@ -17,6 +20,8 @@ import requests
 from harness import DEFAULT_SETTINGS, check_problem, run_client
 
 CONTENT = os.urandom(3 << 20)
+DIGEST = f"adler32={zlib.adler32(b'content'):08x}"
+UNVERIFIED = {"RequireChecksumVerification": "false"}
 
 
 @pytest.fixture(scope="module")
@@ -38,21 +43,25 @@ def xrootd_url():
 @contextlib.contextmanager
 def serve_responses():
     """Yields a server that answers each path with its `responses` entry (status, headers, body), and records
-    `requests`."""
+    `requests`. An entry for (method, path) takes precedence; with one for PUT, the server first reads the body.
+    A header's value can be a list, for any number of lines."""
     peer = types.SimpleNamespace(responses={}, requests=[])
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def handle_expect_100(self):
-            return True
+            return ("PUT", self.path) not in peer.responses or super().handle_expect_100()
 
         def respond(self):
             peer.requests.append((self.command, self.path, self.headers))
-            status, headers, body = peer.responses[self.path]
+            if (self.command, self.path) in peer.responses:
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, headers, body = peer.responses.get((self.command, self.path)) or peer.responses[self.path]
             self.send_response(status)
-            for field in {"Content-Length": len(body), "Connection": "close", **headers}.items():
-                self.send_header(*field)
+            for name, values in {"Content-Length": len(body), "Connection": "close", **headers}.items():
+                for value in values if isinstance(values, list) else [values]:
+                    self.send_header(name, value)
             self.end_headers()
             self.wfile.write(body if self.command == "GET" else b"")
 
@@ -107,7 +116,8 @@ def test_gfal_copy_pushes_and_pulls(site, xrootd_url, directory):
 
 
 def test_pull_follows_a_redirect_and_forwards_only_transfer_headers(site, peer, directory):
-    peer.responses = {"/first": (307, {"Location": "second"}, b""), "/second": (200, {}, CONTENT)}
+    peer.responses = {"/first": (307, {"Location": "second"}, b""),
+                      "/second": (200, {"Digest": f"adler32={zlib.adler32(CONTENT):08x}"}, CONTENT)}
     for headers, expected in [({}, None), ({"TransferHeaderAuthorization": "Bearer remote"}, "Bearer remote")]:
         peer.requests.clear()
         assert copy(site, f"{directory}/file", Source=peer.url + "/first", **headers).startswith("success")
@@ -119,8 +129,17 @@ def test_pull_follows_a_redirect_and_forwards_only_transfer_headers(site, peer, 
     ((404, {}, b""), {}, "404"),
     ((206, {}, b"partial"), {}, "206"),
     ((200, {"Digest": "adler32=00000001"}, b"corrupt"), {}, "adler32=00000001"),
-    ((200, {"Content-Length": 100}, b"short"), {}, "95 bytes short"),
+    ((200, {"Content-Length": 100}, b"short"), UNVERIFIED, "95 bytes short"),
     ((200, {}, b"unverified"), {"RequireChecksumVerification": "true"}, "Adler-32"),
+    ((200, {}, b"unverified"), {}, "Adler-32"),
+    ((200, {}, b""), {}, "Adler-32"),
+    ((200, {"Digest": ["unixsum=1", DIGEST]}, b"corrupt"), UNVERIFIED, DIGEST),
+    ((200, {"Digest": "adler32=xyz"}, b"content"), UNVERIFIED, "hexadecimal"),
+    ((200, {"Content-MD5": "1B2M2Y8AsgTpgAmY7PhCfg=="}, b"corrupt"), UNVERIFIED, "Content-MD5"),
+    ((200, {"Content-Encoding": "gzip"}, gzip.compress(b"content")), UNVERIFIED, "gzip"),
+    ((200, {"Content-Length": [], "Transfer-Encoding": "chunked", "Trailer": "Digest"},
+      f"7\r\ncorrupt\r\n0\r\nDigest: {DIGEST}\r\n\r\n".encode()), {}, DIGEST),
+    ((200, {}, b"corrupt"), {"Digest": DIGEST}, DIGEST),
     ((302, {"Location": "/file"}, b""), {}, "redirected more than 5"),
 ])
 def test_failed_pull_stores_nothing(site, peer, directory, response, headers, cause):
@@ -136,6 +155,52 @@ def test_push_reports_a_refusal_and_a_wrong_remote_checksum(site, peer, director
     for path, cause in [("/full", "507"), ("/corrupt", "adler32=00000001")]:
         line = copy(site, f"{directory}/file", Destination=peer.url + path)
         assert line.startswith("failure") and cause in line
+
+
+def test_pull_verifies_the_digest_of_get_if_head_fails(site, peer, directory):
+    for body, headers, outcome in [(b"content", {}, "success"), (b"corrupt", UNVERIFIED, "failure")]:
+        peer.responses = {("HEAD", "/file"): (500, {}, b""), "/file": (200, {"Digest": DIGEST}, body)}
+        assert copy(site, directory, Source=peer.url + "/file", **headers).startswith(outcome)
+        assert site.read_file(directory) == b"content"
+
+
+@pytest.mark.parametrize("responses, headers, expected", [
+    ({}, UNVERIFIED, "failure: the destination reported success before"),
+    ({"HEAD": (200, {"Digest": DIGEST}, b"content")}, {}, "failure: the destination reported success before"),
+    ({"PUT": (200, {}, b"")}, UNVERIFIED, "failure: the file has 7 bytes"),
+    ({"PUT": (200, {}, b""), "HEAD": (405, {}, b"")}, UNVERIFIED, "failure: the destination redirected"),
+    ({"PUT": (201, {}, b""), "HEAD": (404, {}, b"")}, UNVERIFIED, "failure: the remote server answered HEAD"),
+    ({"PUT": (201, {}, b""), "HEAD": (200, {}, b"content")}, {}, "failure: the remote server reports no Adler-32"),
+    ({"PUT": (201, {}, b""), "HEAD": (200, {"Digest": "md5=" + "0" * 32}, b"corrupt")}, UNVERIFIED, "failure: Digest"),
+    ({"PUT": (200, {}, b""), "HEAD": (200, {"Digest": "md5=" + hashlib.md5(b"content").hexdigest()}, b"content")}, {},
+     "success"),
+    ({"PUT": (201, {}, b""), "HEAD": (403, {}, b"")}, UNVERIFIED, "success"),
+])
+def test_redirected_push_succeeds_only_if_the_file_arrived(site, peer, directory, responses, headers, expected):
+    site.write_file(directory, b"content")
+    peer.responses = {"/file": (302, {"Location": "/target"}, b""), "/target": (200, {}, b"<html>Log in</html>"),
+                      **{(method, "/target"): response for method, response in responses.items()}}
+    assert copy(site, directory, Destination=peer.url + "/file", **headers).startswith(expected)
+
+
+def test_failure_of_a_plain_webdav_copy_has_an_error_status(site, peer, directory):
+    site.write_file(directory, b"content")
+    peer.responses = {"/file": (401, {}, b"")}
+    check_problem(site.request("COPY", directory, headers={"Destination": peer.url + "/file", "Overwrite": "T"}), 504)
+
+
+@pytest.mark.settings(third_party_copy_hosts="127.0.0.1")
+def test_copy_within_the_archive_never_loses_the_destination(cluster):
+    cluster.write_file("/source", b"content")
+    for old_content in (b"old", b"7 bytes"):
+        cluster.write_file("/destination", old_content)
+        result = run_client(cluster, "rclone", "copyto", "--ignore-times", ":webdav:/source", ":webdav:/destination",
+                            check=False)
+        assert cluster.read_file("/destination") == old_content and result.returncode != 0
+    url = cluster.endpoints[0]
+    assert "3rd push" in run_client(cluster, "gfal-copy", "-v", "--copy-mode", "push", url + "/source",
+                                    url + "/copy").stdout
+    assert cluster.read_file("/copy") == b"content"
 
 
 @pytest.mark.parametrize("header", ["Source", "Destination"])
@@ -157,6 +222,8 @@ def test_copy_checks_scopes_and_headers(site, peer, directory):
             ({"Source": url}, creator, 403), ({"Destination": url}, creator, 403),
             ({"Source": url, "Overwrite": "F"}, None, 412), ({}, None, 400), ({"Source": "not a URL"}, None, 400),
             ({"Source": url, "Credential": "gridsite"}, None, 400),
+            ({"Source": url, "RequireChecksumVerification": "yes"}, None, 400),
+            ({"Destination": url, "Digest": DIGEST}, None, 400),
             ({"Source": url, "TransferHeaderRange": "bytes=0-0"}, None, 400)]:
         check_problem(site.request("COPY", path, headers=headers, token=token), status)
     assert site.read_file(path) == b"old"
