@@ -5,6 +5,7 @@
 #include "admin/audit.h"
 #include "admin/metrics.h"
 #include "catalog/admin_operations.h"
+#include "catalog/name_operations.h"
 #include "catalog/stage_operations.h"
 #include "common/api.h"
 #include "common/path.h"
@@ -97,6 +98,8 @@ template <class Operation>
 Result<json::value> call_operation(catalog::Catalog& catalog, const Operation& operation) {
   if constexpr (NameListChange<Operation>) {
     return change_names(catalog, operation);
+  } else if constexpr (std::same_as<Operation, catalog::RepairNames>) {
+    return to_json(FTA_TRY(catalog.call(operation, kRepairNamesTimeoutS)));
   } else {
     return to_json(FTA_TRY(catalog.call(operation)));
   }
@@ -120,13 +123,13 @@ void add_operator_routes(const node::NodeContext& context, Effect effect) {
 }
 
 template <class Operation>
-void add_user_route(const node::NodeContext& context, const char* target) {
+void add_user_route(const node::NodeContext& context, const char* target, Permission permission = Permission::stat) {
   context.add_route("POST", target, Permission::authenticated,
-                    [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
+                    [&context, permission](http::Exchange& exchange, const auth::Principal& principal) -> Status {
                       auto operation = FTA_TRY(read_operation<Operation>(exchange, principal, Effect::none));
                       if constexpr (requires { operation.file_id; })
                         operation.file_id = {};  // An id would bypass the check of the path.
-                      FTA_TRY(principal.require_permission(Permission::stat, operation.path));
+                      FTA_TRY(principal.require_permission(permission, operation.path));
                       return exchange.respond_json(FTA_TRY(context.get_catalog().call(operation)));
                     });
 }
@@ -190,11 +193,12 @@ Status start_admin_api(const node::NodeContext& context) {
                       ListProtectedDirectories, ListDeletes, ListLostFiles, ExplainFile, GetTraffic>(context,
                                                                                                      Effect::none);
   add_operator_routes<SetDrivesUp, AddTapes, SetTapesDisabled, RepackTapes, DeleteStageRequest, SetNodesDraining,
-                      RemoveNodes, DefineStorageClass, SetDirectoryClass, SetDirectoryProtected>(context,
-                                                                                                 Effect::change);
+                      RemoveNodes, DefineStorageClass, RepairNames, SetDirectoryClass, SetDirectoryProtected>(
+      context, Effect::change);
   add_user_route<LookUpEntry>(context, kStatTarget);
   add_user_route<ListDirectory>(context, kListTarget);
   add_user_route<GetDirectoryUsage>(context, kUsageTarget);
+  add_user_route<CheckDelete>(context, kCheckDeleteTarget, Permission::modify);
   add_status_routes(context);
   add_page_routes(context.router);
   return {};

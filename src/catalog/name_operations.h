@@ -25,7 +25,6 @@ struct RepairedName {
 // It destroys no file. It rebuilds the indexes of the names, and every request for a name waits meanwhile.
 struct RepairNames {
   FTA_OPERATION(repair_names, bulk, std::vector<RepairedName>)
-  static constexpr double kTimeoutS = 3600;
   FTA_FIELDS(RepairNames)
 };
 

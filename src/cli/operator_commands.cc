@@ -2,6 +2,7 @@
 #include <boost/algorithm/string/join.hpp>
 
 #include "auth/token_authority.h"
+#include "catalog/name_operations.h"
 #include "cli/command_set.h"
 #include "cli/reports.h"
 #include "cli/tape_dump.h"
@@ -64,6 +65,9 @@ void add_report_commands(CLI::App& app, CommandSet& commands) {
       .add_command(app, "audit", "Compare disks, tapes and catalog",
                    [&](const Session& session) { return run_audit(session, is_deep); })
       .add_flag("--deep", is_deep, "Also read all data and verify its checksums");
+
+  add_listing(commands, app, "repair-names", "Repair the names that the audit disputes; other requests wait meanwhile",
+              commands.make_options<catalog::RepairNames>());
 
   auto& path = commands.make_options<std::string>();
   commands

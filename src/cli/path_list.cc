@@ -6,9 +6,40 @@
 #include <iterator>
 
 #include "cli/session.h"
+#include "cli/walk.h"
+#include "common/parallel.h"
 #include "common/path.h"
 
 namespace fta::cli {
+namespace {
+
+// Removes what editors and spreadsheets append to a line: spaces, no-break spaces and the delimiters of empty columns.
+std::string_view trim_padding(std::string_view path) {
+  for (const std::string_view padding : {" ", "\u00A0", ",", ";"}) {
+    if (path.ends_with(padding)) return trim_padding(path.substr(0, path.size() - padding.size()));
+  }
+  return path;
+}
+
+Result<bool> has_entry(client::Client& client, std::string_view path) {
+  const auto entry = client.get_entry(std::string(path));
+  if (entry || !entry.error().is_retryable()) return entry.has_value();
+  return tl::unexpected(entry.error());
+}
+
+Status check_padded_paths(client::Client& client, const std::vector<std::string>& paths, std::string_view list_name) {
+  return run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
+    const std::string& path = paths[index];
+    const std::string_view trimmed = trim_padding(path);
+    if (trimmed == path || FTA_TRY(has_entry(client, path)) || !FTA_TRY(has_entry(client, trimmed))) return {};
+    return make_error(
+        ErrorCode::invalid_argument,
+        R"({}: "{}" does not exist, but "{}" does; if that is meant, remove the trailing "{}" from the lines)",
+        list_name, path, trimmed, path.substr(trimmed.size()));
+  });
+}
+
+}  // namespace
 
 Result<std::vector<std::string>> parse_path_list(std::string_view text, std::string_view list_name) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
@@ -31,7 +62,7 @@ Result<std::vector<std::string>> parse_path_list(std::string_view text, std::str
   return paths;
 }
 
-Result<std::vector<std::string>> read_path_list(const std::string& list_file) {
+Result<std::vector<std::string>> read_path_list(client::Client& client, const std::string& list_file) {
   if (list_file.empty()) return {};
   // A stream, because the list can be a pipe.
   std::ifstream stream(list_file == "-" ? "/dev/stdin" : list_file, std::ios::binary);
@@ -43,6 +74,7 @@ Result<std::vector<std::string>> read_path_list(const std::string& list_file) {
   auto paths = FTA_TRY(parse_path_list(text, list_file));
   if (paths.empty()) fmt::print(stderr, "fta: the list {} contains no path\n", list_file);
   sort_and_deduplicate(paths);
+  FTA_TRY(check_padded_paths(client, paths, list_file));
   return paths;
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "common/result.h"
+#include "client/client.h"
 
 namespace fta::cli {
 
@@ -17,8 +17,9 @@ struct PathSelection {
 // start with "#". Trailing spaces belong to the name. Returns the canonical paths, or an error that names the line.
 Result<std::vector<std::string>> parse_path_list(std::string_view text, std::string_view list_name);
 
-// Returns the paths in `list_file`, sorted and unique; none if it is "".
-Result<std::vector<std::string>> read_path_list(const std::string& list_file);
+// Returns the paths in `list_file`, sorted and unique; none if it is "". A line that ends in a space or a
+// spreadsheet's delimiter is an error if the archive has its path only without these: either file could be meant.
+Result<std::vector<std::string>> read_path_list(client::Client& client, const std::string& list_file);
 
 void sort_and_deduplicate(std::vector<std::string>& paths);
 

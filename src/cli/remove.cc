@@ -3,6 +3,7 @@
 #include <iostream>
 #include <set>
 
+#include "catalog/name_operations.h"
 #include "cli/names.h"
 #include "cli/walk.h"
 #include "common/parallel.h"
@@ -21,13 +22,14 @@ void remove_nested_paths(std::vector<std::string>& paths) {
   });
 }
 
-// Calls `visit` for the entry at each path that exists and that the options allow to delete, and reports the others.
+// Calls `visit` for the entry at each path that the archive and the options allow to delete, and reports the others.
 Status visit_entries(const Session& session, const std::vector<std::string>& paths, const RemoveOptions& options,
                      Progress& progress,
                      const std::function<Status(const std::string&, const catalog::Entry&)>& visit) {
   return run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
     const std::string& path = paths[index];
-    Status status = session.client.get_entry(path).and_then([&](const catalog::Entry& entry) -> Status {
+    const auto checked = session.client.call<catalog::Entry>(kCheckDeleteTarget, catalog::CheckDelete{path});
+    Status status = checked.and_then([&](const catalog::Entry& entry) -> Status {
       if (!entry.is_directory || options.is_recursive) return visit(path, entry);
       return make_error(ErrorCode::is_a_directory, "{} is a directory; -r deletes it with all its content", path);
     });
@@ -84,7 +86,7 @@ Status preview_removal(const Session& session, const std::vector<std::string>& p
 }  // namespace
 
 Status remove_entries(const Session& session, const RemoveOptions& options) {
-  std::vector<std::string> paths = FTA_TRY(read_path_list(options.list_file));
+  std::vector<std::string> paths = FTA_TRY(read_path_list(session.client, options.list_file));
   paths.insert(paths.end(), options.paths.begin(), options.paths.end());
   sort_and_deduplicate(paths);
   if (options.is_recursive) remove_nested_paths(paths);
@@ -102,16 +104,17 @@ Status remove_entries(const Session& session, const RemoveOptions& options) {
       return error;
     }));
     file_count += outcome.deleted_count;
-    if (options.is_recursive || !options.ignores_missing) {
-      FTA_TRY(visit_entries(session, outcome.not_found, options, progress,
-                            [&](const std::string& path, const catalog::Entry& entry) -> Status {
-                              if (!entry.is_directory)
-                                return make_error(ErrorCode::not_found, "{} was created after the delete", path);
-                              FTA_TRY(session.client.delete_entry(path, true));
-                              ++directory_count;
-                              return {};
-                            }));
-    }
+    for (const auto& [path, code, message] : outcome.failed) progress.add_failure(path, {code, message});
+    const std::vector<std::string> remaining_paths =
+        options.ignores_missing ? FTA_TRY(session.client.select_directories(outcome.not_found)) : outcome.not_found;
+    FTA_TRY(visit_entries(session, remaining_paths, options, progress,
+                          [&](const std::string& path, const catalog::Entry& entry) -> Status {
+                            if (!entry.is_directory)
+                              return make_error(ErrorCode::not_found, "{} was created after the delete", path);
+                            FTA_TRY(session.client.delete_entry(path, true));
+                            ++directory_count;
+                            return {};
+                          }));
     progress.add_files(std::ssize(part));
   }
   Status outcome = progress.report_outcome();

@@ -13,7 +13,7 @@ using catalog::StageState;
 // Directories among the arguments are expanded. Listed paths are not looked up, because a list can have millions.
 // Reports each argument that cannot be listed, and sets `outcome` to their failure.
 Result<std::vector<std::string>> select_files(client::Client& client, const PathSelection& selection, Status& outcome) {
-  std::vector<std::string> paths = FTA_TRY(read_path_list(selection.list_file));
+  std::vector<std::string> paths = FTA_TRY(read_path_list(client, selection.list_file));
   Progress progress(std::ssize(selection.paths), 0, "path");
   for (const std::string& root : selection.paths) {
     auto tree =

@@ -12,6 +12,7 @@ namespace fta::client {
 namespace {
 
 constexpr size_t kMaxBulkBytes = 16 << 20;  // Of the paths in one request; with escapes, within the server's limit.
+constexpr const char* kArchiveInfoTarget = "/api/v1/archiveinfo";
 constexpr size_t kMaxParallelPageCount = 8;
 constexpr int kPageOverlapCount = 16;  // Tolerates that many concurrent deletes between two pages of a listing.
 
@@ -104,6 +105,7 @@ Result<json::value> Client::post_json(const std::string& target, std::string bod
   const bool is_quick = target == kStatTarget || target == kListTarget;
   http::ClientRequest request{"POST", target, {{"Content-Type", "application/json"}}, std::move(body)};
   if (target == kAuditTarget) request.io_timeout_s = kAuditTimeoutS;
+  if (target == kRepairNamesTarget) request.io_timeout_s = kRepairNamesTimeoutS;
   const CallKind kind = is_quick ? CallKind::quick : CallKind::long_mutation;
   const http::Response response = FTA_TRY(transport_->send(std::move(request), kind, options));
   return response.body.empty() ? json::value() : parse_json(response.body);
@@ -233,7 +235,7 @@ Result<std::vector<std::optional<catalog::Locality>>> Client::get_localities(std
                                                                              const CallOptions& options) {
   std::vector<std::optional<catalog::Locality>> localities;
   for (const auto part : split_paths(paths)) {
-    const auto reports = FTA_TRY(call<std::vector<FileReport>>("/api/v1/archiveinfo", make_path_list(part), options));
+    const auto reports = FTA_TRY(call<std::vector<FileReport>>(kArchiveInfoTarget, make_path_list(part), options));
     std::unordered_map<std::string, std::optional<catalog::Locality>> by_path;
     for (const FileReport& report : reports) {
       if (report.locality.empty()) continue;
@@ -242,6 +244,18 @@ Result<std::vector<std::optional<catalog::Locality>>> Client::get_localities(std
     for (const std::string& path : part) localities.push_back(by_path[path]);
   }
   return localities;
+}
+
+Result<std::vector<std::string>> Client::select_directories(std::span<const std::string> paths,
+                                                            const CallOptions& options) {
+  std::vector<std::string> directories;
+  for (const auto part : split_paths(paths)) {
+    const auto reports = FTA_TRY(call<std::vector<FileReport>>(kArchiveInfoTarget, make_path_list(part), options));
+    for (const FileReport& report : reports) {
+      if (report.error == kDirectoryLocalityError) directories.push_back(unescape_path(report.path));
+    }
+  }
+  return directories;
 }
 
 Result<catalog::ClusterStatus> Client::get_status(const CallOptions& options) {

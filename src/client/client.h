@@ -116,6 +116,9 @@ class Client {
   // In the order of `paths`; empty for a path that is not a file.
   Result<std::vector<std::optional<catalog::Locality>>> get_localities(std::span<const std::string> paths,
                                                                        const CallOptions& options = {});
+  // Those of `paths` that are directories.
+  Result<std::vector<std::string>> select_directories(std::span<const std::string> paths,
+                                                      const CallOptions& options = {});
 
   // The next three need the scope fta.admin.
   Result<catalog::ClusterStatus> get_status(const CallOptions& options = {});

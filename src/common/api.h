@@ -17,6 +17,11 @@ inline constexpr size_t kMaxBulkPaths = 100'000;
 inline constexpr const char* kStatTarget = "/api/files/stat";
 inline constexpr const char* kListTarget = "/api/files/list";
 inline constexpr const char* kUsageTarget = "/api/files/usage";
+// Takes catalog::CheckDelete, and needs the scope of a delete.
+inline constexpr const char* kCheckDeleteTarget = "/api/files/check-delete";
+
+// The `error` of a directory in the answer of /api/v1/archiveinfo.
+inline constexpr const char* kDirectoryLocalityError = "is a directory";
 
 // GET /api/admin/status and POST /api/admin/audit stand beside the operations of catalog/admin_operations.h.
 inline constexpr const char* kStatusTarget = "/api/admin/status";
@@ -24,6 +29,10 @@ inline constexpr const char* kAuditTarget = "/api/admin/audit";
 
 // A deep audit reads whole disks. A dead node is detected by its lease.
 inline constexpr double kAuditTimeoutS = 7 * 86'400;
+
+// Takes catalog::RepairNames, which reads every name.
+inline constexpr const char* kRepairNamesTarget = "/api/admin/repair_names";
+inline constexpr double kRepairNamesTimeoutS = 3600;
 
 // In the counters of a node's report and of the status, this prefix and an activity's name are the key of drive
 // seconds.

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "common/api.h"
 #include "common/fault_point.h"
 #include "gateway/path_lists.h"
 #include "gateway/stage_requests.h"
@@ -42,7 +43,7 @@ Status report_localities(const Call& call) {
     if (const auto locality = localities[index].locality) {
       entry["locality"] = boost::to_upper_copy(std::string(get_name(*locality)));
     } else {
-      entry["error"] = localities[index].is_directory ? "is a directory" : "no such file";
+      entry["error"] = localities[index].is_directory ? kDirectoryLocalityError : "no such file";
     }
   }
   return call.exchange.send_response({200, {{"Content-Type", "application/json"}}, json::serialize(entries)});

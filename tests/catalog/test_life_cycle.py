@@ -136,10 +136,13 @@ def test_protected_directory_refuses_every_removal(catalog):
         catalog.put(path)
     catalog.query("UPDATE entries SET is_protected = true WHERE name = 'b'")
     for function, request in (("delete_entry", {"path": "/a", "is_recursive": True}),
-                              ("delete_files", {"paths": ["/0", "/a/b/f"]}),
                               ("move_entry", {"source": "/0", "destination": "/a/b/f", "may_replace": True})):
         outcome = catalog.call(function, identity=catalog.create_identity(), **request)
         assert outcome["error_code"] == "protected_directory"
+    catalog.put("/1")
+    outcome = catalog.require("delete_files", identity=catalog.create_identity(), paths=["/1", "/a/b/f", "/a/b/g"])
+    assert outcome == {"deleted_count": 1, "protected_indexes": [1], "not_found_indexes": [2]}
+    assert "file_id" in catalog.look_up("/a/b/f")
     entries = catalog.require("list_directory", path="/", after_name="", limit=9)
     assert [entry["name"] for entry in entries] == ["0", "a"]
     for skip_count in range(4):

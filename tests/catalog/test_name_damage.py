@@ -1,6 +1,7 @@
 """One zeroed or stale page of the names serves no other file, and destroys none (R10)."""
 
 import contextlib
+import json
 import os
 import pathlib
 
@@ -88,7 +89,7 @@ def list_stored_ids(catalog):
 
 
 def has_name_alarm(catalog):
-    return catalog.query("TABLE name_alarms") != []
+    return "fta repair-names" in json.dumps(catalog.require("get_status", catalog_member_names=[])["alarms"])
 
 
 def list_disputed_ids(catalog):

@@ -50,7 +50,9 @@ BEGIN
 END $$;
 
 -- entry_id is null if the path is missing. class_id and is_protected are inherited along the part that exists.
-CREATE TYPE resolution AS (entry_id bigint, class_id int, is_protected boolean, is_below_file boolean);
+-- parent_id is null unless the path's parent is an existing directory.
+CREATE TYPE resolution AS (entry_id bigint, class_id int, is_protected boolean, is_below_file boolean,
+                           parent_id bigint);
 
 CREATE FUNCTION resolve_path(path text) RETURNS resolution LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -61,12 +63,15 @@ BEGIN
   SELECT entry_id, class_id, is_protected, false INTO result FROM entries WHERE has_key(entry_id, 1::bigint);
   IF NOT FOUND THEN PERFORM raise_name_damage(0, '/'); END IF;
   FOREACH component IN ARRAY string_to_array(substr(path, 2), '/') LOOP
-    result.is_below_file := is_file_id(result.entry_id);
+    result.is_below_file := is_file_id(result.entry_id) IS TRUE;
+    IF result.entry_id IS NULL OR result.is_below_file THEN
+      RETURN (NULL, result.class_id, result.is_protected, result.is_below_file, NULL)::resolution;
+    END IF;
+    result.parent_id := result.entry_id;
     SELECT entry_id, class_id, is_protected INTO child FROM select_child(result.entry_id, component);
     result.entry_id := child.entry_id;
-    EXIT WHEN NOT FOUND;
     result.class_id := coalesce(child.class_id, result.class_id);
-    result.is_protected := result.is_protected OR child.is_protected;
+    result.is_protected := result.is_protected OR child.is_protected IS TRUE;
   END LOOP;
   RETURN result;
 END $$;

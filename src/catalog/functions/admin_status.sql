@@ -70,6 +70,7 @@ BEGIN
   RETURN (SELECT jsonb_agg(alarm ORDER BY source, message) FROM (
     SELECT name source, message FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
     UNION ALL SELECT * FROM dispute_alarms
+    UNION ALL SELECT 'cluster', message FROM name_alarms
     UNION ALL SELECT * FROM disk_alarms
     UNION ALL SELECT * FROM member_alarms
     UNION ALL SELECT name, 'the node is down' FROM node_reports WHERE NOT (is_alive OR is_drained OR is_removed)

@@ -25,7 +25,7 @@ BEGIN
   PERFORM lock_namespace(is_exclusive);
   target := resolve_path(path);
   IF is_file_id(target.entry_id) THEN
-    target.entry_id := lock_child((resolve_path(get_parent_path(path))).entry_id, get_base_name(path));
+    target.entry_id := lock_child(target.parent_id, get_base_name(path));
   END IF;
   IF NOT is_file_id(target.entry_id) AND NOT is_exclusive THEN
     RAISE serialization_failure USING MESSAGE = 'the path became a directory';
@@ -65,7 +65,7 @@ DECLARE
   directory_id bigint;
 BEGIN
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
-  directory_id := create_directories(get_parent_path(path));
+  directory_id := coalesce(target.parent_id, create_directories(get_parent_path(path)));
   target.is_below_file := directory_id IS NULL;
   LOOP
     target.entry_id := lock_child(directory_id, get_base_name(path));
@@ -166,11 +166,13 @@ BEGIN
 END $$;
 
 -- Precondition: the namespace is locked, and `names` is sorted and distinct. Detaches and returns the files among those
--- children of directory_path. It locks the absent names with placeholders, like create_directories.
+-- children of directory_path. It locks the absent names with placeholders, like create_directories. In a protected
+-- directory it detaches nothing, and returns only the files' names.
 CREATE FUNCTION detach_files(directory_path text, names text[], OUT file_ids bigint[], OUT file_names text[],
                              OUT is_protected boolean) LANGUAGE plpgsql AS $$
 DECLARE
   directory resolution := resolve_path(directory_path);
+  listed_names text[] := names;
   locked_names text[];
 BEGIN
   IF directory.entry_id IS NULL OR is_file_id(directory.entry_id) THEN
@@ -185,7 +187,7 @@ BEGIN
       DELETE FROM entries
       WHERE ctid = ANY (ARRAY(SELECT (SELECT ctid FROM entries
                                       WHERE has_key(parent_id, directory.entry_id) AND has_key(name, listed))
-                              FROM unnest(names) listed)) AND NOT is_directory
+                              FROM unnest(names) listed)) AND NOT is_directory AND NOT directory.is_protected
       RETURNING entry_id, name)
     SELECT file_ids || array_agg(entry_id), array_agg(name) INTO file_ids, locked_names FROM detached;
     file_names := file_names || locked_names;
@@ -195,10 +197,17 @@ BEGIN
       SELECT -nextval('directory_ids'), directory.entry_id, listed, true, 0 FROM unnest(names) listed
       WHERE listed NOT IN (SELECT unnest(locked_names)) ON CONFLICT DO NOTHING RETURNING name)
     SELECT locked_names || array_agg(name) INTO locked_names FROM placeholders;
-    -- Any other name is a directory, which the namespace lock keeps, or was changed by a concurrent transaction.
-    names := ARRAY(SELECT listed FROM unnest(names) listed WHERE CASE WHEN listed NOT IN (SELECT unnest(locked_names)) THEN
-                     is_file_id((SELECT entry_id FROM select_child(directory.entry_id, listed))) IS NOT FALSE END);
-    IF names = '{}' THEN RETURN; END IF;
+    -- Any other name is a directory or is protected, so the namespace lock keeps it, or was changed concurrently.
+    names := ARRAY(SELECT listed FROM unnest(names) listed
+                   WHERE CASE WHEN listed NOT IN (SELECT unnest(locked_names))
+                              THEN (SELECT is_file_id(entry_id) AND NOT directory.is_protected
+                                    FROM select_child(directory.entry_id, listed)) IS NOT FALSE END);
+    CONTINUE WHEN names <> '{}';
+    IF directory.is_protected THEN
+      file_names := ARRAY(SELECT listed FROM unnest(listed_names) listed
+                          WHERE (SELECT is_file_id(entry_id) FROM select_child(directory.entry_id, listed)));
+    END IF;
+    RETURN;
   END LOOP;
   PERFORM raise_name_damage(directory.entry_id, names[1]);
 END $$;
@@ -211,7 +220,8 @@ DECLARE
   outcome jsonb := find_outcome(request, fingerprint);
   deleted_ids bigint[];
   deleted_paths text[];
-  protected_path text;
+  protected_paths text[];
+  protected_indexes bigint[];
   not_found_indexes bigint[] := '{}';
   has_files boolean;
 BEGIN
@@ -223,27 +233,27 @@ BEGIN
   has_files := is_file_id((resolve_path(coalesce(paths[1], '/'))).entry_id);
   IF has_files IS NOT TRUE THEN has_files := EXISTS (SELECT FROM unnest(resolve_paths(paths)) id WHERE is_file_id(id)); END IF;
   -- Sorted, so that concurrent calls lock directories in one order.
-  SELECT coalesce(array_agg(file_id), '{}'), array_agg(parent_path || '/' || name),
-         min(parent_path || '/' || name) FILTER (WHERE is_protected)
-  INTO deleted_ids, deleted_paths, protected_path
+  SELECT coalesce(array_agg(file_id) FILTER (WHERE NOT is_protected), '{}'),
+         array_agg(parent_path || '/' || name) FILTER (WHERE NOT is_protected),
+         array_agg(parent_path || '/' || name) FILTER (WHERE is_protected)
+  INTO deleted_ids, deleted_paths, protected_paths
   FROM (SELECT parent_path, (detached).is_protected, unnest((detached).file_ids) file_id, unnest((detached).file_names) "name"
         FROM (SELECT get_parent_path(path) COLLATE "C" parent_path, array_agg(DISTINCT get_base_name(path) COLLATE "C") names
               FROM unnest(paths) path WHERE has_files GROUP BY 1 ORDER BY 1) directories,
              LATERAL (SELECT detach_files(parent_path, names) detached OFFSET 0) calls) detached_files;
-  IF protected_path IS NOT NULL THEN
-    outcome := make_protected_error(protected_path);
-    RAISE SQLSTATE 'FTA01';
-  END IF;
   IF cardinality(deleted_ids) < cardinality(paths) THEN
     DELETE FROM entries WHERE entry_id < 0 AND entry_id + 0 < 0;  -- See has_key.
-    not_found_indexes := ARRAY(SELECT min(number) - 1 FROM unnest(paths) WITH ORDINALITY listed (path, number)
-                               WHERE path NOT IN (SELECT unnest(deleted_paths)) GROUP BY path COLLATE "C" ORDER BY 1);
+    SELECT coalesce(array_agg(path_index) FILTER (WHERE NOT is_protected), '{}'),
+           array_agg(path_index) FILTER (WHERE is_protected)
+    INTO not_found_indexes, protected_indexes
+    FROM (SELECT min(number) - 1 path_index, bool_or(path IN (SELECT unnest(protected_paths))) is_protected
+          FROM unnest(paths) WITH ORDINALITY listed (path, number)
+          WHERE path NOT IN (SELECT unnest(deleted_paths)) GROUP BY path COLLATE "C" ORDER BY 1) remaining;
   END IF;
   IF deleted_ids <> '{}' THEN
     PERFORM queue_purge(deleted_ids, get_time()), log_delete(request#>>'{identity,user}', 'delete', deleted_paths);
   END IF;
-  RETURN store_outcome(request, fingerprint, jsonb_build_object('deleted_count', cardinality(deleted_ids),
-                                                                'not_found_indexes', not_found_indexes));
-EXCEPTION WHEN SQLSTATE 'FTA01' THEN  -- Restores the names. The rollback also released the identity's lock.
-  RETURN coalesce(find_outcome(request, fingerprint), store_outcome(request, fingerprint, outcome));
+  RETURN store_outcome(request, fingerprint, jsonb_strip_nulls(jsonb_build_object(
+    'deleted_count', cardinality(deleted_ids), 'not_found_indexes', not_found_indexes,
+    'protected_indexes', protected_indexes)));
 END $$;
