@@ -291,6 +291,11 @@ std::optional<ReplicaInfo> ReplicaTable::find(ReplicaId replica_id) const {
   return found == entries_.end() ? std::nullopt : std::optional<ReplicaInfo>(found->second);
 }
 
+void ReplicaTable::set_repack_reserve(double fraction) {
+  const std::lock_guard lock(mutex_);
+  ledger_.set_repack_reserve(fraction * ledger_.get_capacity_bytes());
+}
+
 catalog::BufferReport ReplicaTable::get_report() const {
   const std::lock_guard lock(mutex_);
   return {.capacity_bytes = ledger_.get_capacity_bytes(),

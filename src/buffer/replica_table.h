@@ -51,6 +51,9 @@ class ReplicaTable {
  public:
   explicit ReplicaTable(const SpaceLedger& ledger) : ledger_(ledger) {}
 
+  // See SpaceLedger::set_repack_reserve. `fraction` is of the capacity.
+  void set_repack_reserve(double fraction);
+
   // Adds a replica that was found on the disk.
   void insert(ReplicaKey key, int64_t size, ReplicaState state);
 

@@ -63,7 +63,8 @@ int64_t SpaceLedger::get_available_bytes(SpaceClass space_class) const {
   const int64_t free_bytes = get_free_bytes();
   int64_t shared_bytes = free_bytes;
   for (const Account& other : accounts_) {
-    if (&other != &own) shared_bytes -= std::max<int64_t>(other.floor_bytes - other.held_bytes, 0);
+    if (&other == &own) continue;
+    shared_bytes -= std::max({other.floor_bytes, other.reserve_bytes, other.held_bytes}) - other.held_bytes;
   }
   return std::max<int64_t>(std::min(free_bytes, std::max(shared_bytes, own.floor_bytes - own.held_bytes)), 0);
 }

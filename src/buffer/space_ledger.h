@@ -30,6 +30,9 @@ class SpaceLedger {
   void charge_bytes(SpaceClass space_class, int64_t byte_count);
   void release_bytes(SpaceClass space_class, int64_t byte_count);
 
+  // Keeps `byte_count` for repack like a floor, except that the other classes' floors take precedence.
+  void set_repack_reserve(int64_t byte_count) { get_account(SpaceClass::repack).reserve_bytes = byte_count; }
+
   // Ends the claim that a stored file of `size` bytes satisfies.
   void record_stored_file(SpaceClass space_class, int64_t size);
 
@@ -56,6 +59,7 @@ class SpaceLedger {
 
   struct Account {
     int64_t floor_bytes = 0;
+    int64_t reserve_bytes = 0;
     int64_t held_bytes = 0;
     Claim claim;
   };

@@ -22,6 +22,16 @@ TEST(SpaceLedger, KeepsTheFloorsOfOtherClasses) {
   EXPECT_TRUE(ledger.reserve_bytes(repack, 0, 30, 0));
 }
 
+TEST(SpaceLedger, KeepsTheRepackReserveBeyondTheFloorsOfOtherClasses) {
+  SpaceLedger ledger(kCapacity, kFloors);
+  ledger.set_repack_reserve(200);
+  EXPECT_EQ(ledger.get_available_bytes(ingest), 730);
+  ledger.set_repack_reserve(kCapacity);
+  EXPECT_EQ(ledger.get_available_bytes(ingest), 600);
+  EXPECT_EQ(ledger.get_available_bytes(recall), 70);
+  EXPECT_EQ(ledger.get_available_bytes(repack), 330);
+}
+
 TEST(SpaceLedger, AdmitsOneFileBeyondTheLimitOfItsClass) {
   SpaceLedger ledger(kCapacity, kFloors);
   EXPECT_EQ(ledger.reserve_bytes(recall, 0, 1001, 0).error().code, ErrorCode::too_large);

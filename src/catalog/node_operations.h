@@ -38,7 +38,10 @@ struct NodeReport {
   // Totals since the process started. The catalog sums them over all incarnations.
   std::map<std::string, double> counters;
   std::vector<std::string> alarms;
-  FTA_FIELDS(NodeReport, buffer, counters, alarms)
+  // The leader only: the fraction of each buffer node that ingest and recall must leave to repack, beyond their floors.
+  // It is the backpressure that keeps the reclaim deadline.
+  double repack_reserve_fraction = 0;
+  FTA_FIELDS(NodeReport, buffer, counters, alarms, repack_reserve_fraction)
 };
 
 struct NodeInfo {
@@ -92,8 +95,9 @@ struct SendHeartbeat {
 struct NodeList {
   std::vector<NodeInfo> nodes;
   Term term;
-  Incarnation leader_incarnation;  // Zero before the first election.
-  FTA_FIELDS(NodeList, nodes, term, leader_incarnation)
+  Incarnation leader_incarnation;      // Zero before the first election.
+  double repack_reserve_fraction = 0;  // From the leader's NodeReport.
+  FTA_FIELDS(NodeList, nodes, term, leader_incarnation, repack_reserve_fraction)
 };
 
 struct ListNodes {

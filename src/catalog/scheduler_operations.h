@@ -72,7 +72,9 @@ struct SchedulerView {
   std::vector<QueueSummary> queues;
   double purge_lag_s = 0;       // The age of the delete that the purge is working on, or zero.
   std::vector<PoolName> pools;  // Always complete.
-  FTA_FIELDS(SchedulerView, tick, is_snapshot, now_s, drives, tapes, queues, purge_lag_s, pools)
+  std::vector<std::string>
+      over_budget_users;  // Sorted. Their recalls wait, like those of ApplyDecisions::blocked_users.
+  FTA_FIELDS(SchedulerView, tick, is_snapshot, now_s, drives, tapes, queues, purge_lag_s, pools, over_budget_users)
 };
 
 // Folds the writers' deltas into the summaries. Returns a snapshot unless `last_tick` is the latest tick. Call it
@@ -116,9 +118,12 @@ struct ApplyDecisions {
   std::optional<std::vector<std::string>> blocked_users;  // If set, replaces the users whose recalls must wait.
   // Replaces the tapes whose read mounts serve only the jobs of small requests, for as long as they have any.
   std::vector<TapeId> expedited_tape_ids;
+  // Replaces the tapes whose jobs are all read into the buffer's repack space, also those of blocked users. A file has
+  // one job, so its repack would otherwise wait for pins to expire.
+  std::vector<TapeId> unblocked_tape_ids;
   int64_t small_request_file_count = kSmallRequestFileCount;
   FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, library_costs, blocked_users,
-             expedited_tape_ids, small_request_file_count)
+             expedited_tape_ids, unblocked_tape_ids, small_request_file_count)
 };
 
 // Moves up to 2,000 of the tape's recalls to other usable copies. A repeat can move the next 2,000.

@@ -51,6 +51,7 @@ BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes) {
   for (const catalog::NodeInfo& node : nodes) {
     if (node.role != Role::buffer || !node.is_alive || !node.is_ready || node.is_draining) continue;
     const catalog::BufferReport& report = node.buffer;
+    ++total.node_count;
     total.capacity_bytes += report.capacity_bytes;
     total.ingest_bytes += report.ingest_bytes;
     total.repack_bytes += report.repack_bytes;
@@ -81,6 +82,7 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
   advance_write_times(std::max(0.0, view.now_s - now_s));
   now_s = view.now_s;
   purge_lag_s = view.purge_lag_s;
+  over_budget_users = std::move(view.over_budget_users);
   for (auto& [pool_id, pool] : pools) pool.ingest_bytes_per_s *= decay;
   if (view.is_snapshot) {
     held_tapes_.clear();
@@ -212,8 +214,7 @@ const TapeState* ClusterState::find_tape(TapeId tape_id) const {
 
 bool ClusterState::is_mountable(const TapeState& tape) const {
   if (tape.is_disabled || tape.retry_at_s.value_or(now_s) > now_s) return false;
-  const auto library = libraries.find(tape.library_id);
-  return library != libraries.end() && library->second.usable_drive_count > 0;
+  return count_usable_drives(tape.library_id) > 0;
 }
 
 double ClusterState::get_write_slowdown(const PoolState& pool) const {
@@ -223,11 +224,14 @@ double ClusterState::get_write_slowdown(const PoolState& pool) const {
                     kMaxWriteSlowdown);
 }
 
+int ClusterState::count_usable_drives(LibraryId library_id) const {
+  const auto library = libraries.find(library_id);
+  return library == libraries.end() ? 0 : library->second.usable_drive_count;
+}
+
 int ClusterState::count_usable_drives(const PoolState& pool) const {
   int drive_count = 0;
-  for (const auto& [library_id, library] : libraries) {
-    if (pool.library_ids.contains(library_id)) drive_count += library.usable_drive_count;
-  }
+  for (const LibraryId library_id : pool.library_ids) drive_count += count_usable_drives(library_id);
   return drive_count;
 }
 

@@ -38,7 +38,9 @@ struct TapeState : catalog::TapeInfo {
   bool is_loaded_and_idle() const { return drive != nullptr && drive->is_usable && !drive->mount; }
   // A repack or a truncation is about to replace its content, so it needs no write, erase or verification.
   bool is_being_reclaimed() const { return is_repacking || intact_length; }
-  bool is_appendable() const { return !is_full && !is_disabled && !is_being_reclaimed(); }
+  // False if the catalog refuses to write or erase it.
+  bool is_modifiable() const { return !is_disabled && !is_disputed; }
+  bool is_appendable() const { return !is_full && is_modifiable() && !is_being_reclaimed(); }
 };
 
 // Exponentially decaying sums over the recorded batches of a pool's write mounts.
@@ -70,6 +72,7 @@ struct BufferState : catalog::BufferReport {
 
   // The sizes above its limit that a class accepts: the largest for each distinct limit. Indexed by is_repack.
   std::array<std::map<int64_t, int64_t>, 2> max_oversize_bytes;
+  int node_count = 0;
 };
 
 BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes);
@@ -86,6 +89,7 @@ class ClusterState {
   const TapeState* find_tape(TapeId tape_id) const;
   // False while the tape is disabled, waits for a retry, or has no usable drive in its library.
   bool is_mountable(const TapeState& tape) const;
+  int count_usable_drives(LibraryId library_id) const;
   int count_usable_drives(const PoolState& pool) const;
   // The nominal rate divided by the rate that the pool's write mounts reach; at least 1.
   double get_write_slowdown(const PoolState& pool) const;
@@ -106,6 +110,7 @@ class ClusterState {
   std::map<LibraryId, LibraryState> libraries;
   std::map<TapeId, std::vector<QueueSummary>> recall_queues;  // One summary per user.
   std::map<std::string, int64_t> pinned_bytes;                // By user.
+  std::vector<std::string> over_budget_users;                 // Sorted.
 
  private:
   void advance_write_times(double elapsed_s);

@@ -9,6 +9,8 @@ namespace fta::scheduler {
 
 // Work under this priority runs only on drives that nothing else is likely to need.
 constexpr double kBackgroundPriority = 0.02;
+// Work from this priority on keeps a promise. No wait of a user reaches it.
+constexpr double kGuaranteedPriority = 1e9;
 
 // A claim on one drive: a mount that could start, or one that runs.
 struct Demand {

@@ -39,9 +39,7 @@ class DriveAssigner {
   Assignment assign_drives(const std::vector<Demand>& demands) && {
     for (const Demand& demand : rank_new_demands(demands)) {
       if (demand.tape != nullptr && served_tapes_.contains(demand.tape)) continue;
-      // A class with no running read may start one, since list_read_demands has seen space for one file.
-      if (demand.kind == MountKind::read && has_read_[demand.is_repack] && available_bytes_[demand.is_repack] <= 0)
-        continue;
+      if (demand.kind == MountKind::read && !can_start_read(demand)) continue;
       if (demand.kind == MountKind::write) {
         assign_write(demand);
       } else if (!try_mount(demand, *demand.tape)) {
@@ -53,7 +51,7 @@ class DriveAssigner {
   }
 
  private:
-  // Work on a loaded tape saves a whole cycle, so it goes first if it is short, and is preferred otherwise.
+  // Work on a loaded tape saves a whole cycle, so it is preferred. If short, only guaranteed work precedes it.
   std::vector<Demand> rank_new_demands(const std::vector<Demand>& demands) {
     std::map<PoolId, int> loaded_write_tape_counts;
     for (const DriveInfo& drive : state_.drives) {
@@ -71,7 +69,7 @@ class DriveAssigner {
           demand.tape != nullptr ? demand.tape->is_loaded_and_idle() : loaded_write_tape_counts[demand.pool_id]-- > 0;
       const double factor = is_loaded ? state_.tuning.loaded_tape_factor : 1;
       const bool is_first = factor > 1 && demand.remaining_s < state_.model.cycle_s;
-      ranks.emplace_back(is_first ? std::numeric_limits<double>::max() : factor * demand.priority, &demand);
+      ranks.emplace_back(std::max(is_first ? kGuaranteedPriority / 2 : 0, factor * demand.priority), &demand);
     }
     std::ranges::stable_sort(ranks, std::greater{}, [](const auto& rank) { return rank.first; });
     std::vector<Demand> ranked_demands;
@@ -80,11 +78,18 @@ class DriveAssigner {
     return ranked_demands;
   }
 
+  bool can_start_read(const Demand& demand) const {
+    const int read_count = read_counts_[demand.is_repack];
+    if (read_count == 0) return true;  // list_read_demands has seen space for one file.
+    if (demand.is_repack && read_count >= max_repack_read_count_ && demand.priority < kGuaranteedPriority) return false;
+    return available_bytes_[demand.is_repack] > 0;
+  }
+
   void record_mount(const Demand& demand, const TapeState& tape) {
     if (demand.is_running && demand.kind != MountKind::read) return;  // Reads of its tape remain unserved.
     if (!served_tapes_.insert(&tape).second || demand.kind != MountKind::read) return;
     available_bytes_[demand.is_repack] -= demand.recall_bytes;
-    has_read_[demand.is_repack] = true;
+    ++read_counts_[demand.is_repack];
   }
 
   void assign_write(const Demand& demand) {
@@ -129,8 +134,9 @@ class DriveAssigner {
   Assignment assignment_;
   std::unordered_set<const TapeState*> served_tapes_;
   std::map<std::pair<PoolId, bool>, std::vector<const TapeState*>> write_tapes_;
-  std::array<int64_t, 2> available_bytes_{};  // Indexed by is_repack, like has_read_.
-  std::array<bool, 2> has_read_{};
+  std::array<int64_t, 2> available_bytes_{};  // Indexed by is_repack, like read_counts_.
+  std::array<int, 2> read_counts_{};
+  const int max_repack_read_count_ = get_max_repack_read_count(state_);
 };
 
 struct RunningMount {

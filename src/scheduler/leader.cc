@@ -30,11 +30,11 @@ Leader::Leader(catalog::Membership& membership, const Settings& settings, catalo
         sleep_for(kRetryDelayS, stop);
       })) {}
 
-std::vector<std::string> Leader::get_alarms() const {
-  std::vector<std::string> alarms = maintenance_tasks_.get_alarms();
-  const std::lock_guard lock(alarms_mutex_);
-  alarms.insert(alarms.end(), alarms_.begin(), alarms_.end());
-  return alarms;
+void Leader::fill_report(catalog::NodeReport& report) const {
+  report.alarms = maintenance_tasks_.get_alarms();
+  const std::lock_guard lock(report_mutex_);
+  report.alarms.insert(report.alarms.end(), alarms_.begin(), alarms_.end());
+  report.repack_reserve_fraction = repack_reserve_fraction_;
 }
 
 Status Leader::run_tick() {
@@ -52,8 +52,9 @@ Status Leader::run_tick() {
   decisions.term = term_;
   tick.decide_s = get_monotonic_s() - start_s - tick.view_s;
   {
-    const std::lock_guard lock(alarms_mutex_);
+    const std::lock_guard lock(report_mutex_);
     alarms_ = policy_.get_alarms();
+    repack_reserve_fraction_ = policy_.get_repack_reserve_fraction();
   }
 
   const bool is_applied = FTA_TRY(apply_decisions(decisions));

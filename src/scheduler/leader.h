@@ -19,7 +19,7 @@ class Leader {
   Leader(catalog::Membership& membership, const Settings& settings, catalog::Term term, LeaderMetrics& metrics);
 
   catalog::Term get_term() const { return term_; }
-  std::vector<std::string> get_alarms() const;  // Thread-safe.
+  void fill_report(catalog::NodeReport& report) const;  // Thread-safe.
 
  private:
   Status run_tick();
@@ -36,8 +36,9 @@ class Leader {
   double applied_at_s_ = 0;
   std::set<TapeId> pending_reroute_ids_;
   std::future<Status> reroutes_;
-  mutable std::mutex alarms_mutex_;
+  mutable std::mutex report_mutex_;
   std::vector<std::string> alarms_;
+  double repack_reserve_fraction_ = 0;
   maintenance::MaintenanceTasks maintenance_tasks_;
   std::jthread tick_thread_;
 };

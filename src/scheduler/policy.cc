@@ -62,10 +62,19 @@ std::vector<TapeId> select_expedited_tapes(const ClusterState& state, const std:
   return {tape_ids.begin(), tape_ids.end()};
 }
 
+std::vector<TapeId> select_unblocked_tapes(const ClusterState& state, const std::vector<std::string>& blocked_users) {
+  std::vector<TapeId> tape_ids;
+  for (const auto& [tape_id, queues] : state.recall_queues) {
+    const TapeState* tape = state.find_tape(tape_id);
+    if (tape != nullptr && should_unblock_tape(state, blocked_users, *tape)) tape_ids.push_back(tape_id);
+  }
+  return tape_ids;
+}
+
 // Stops the reads that only blocked users need, and the writes that would leave repack too little time or space.
 void stop_obsolete_mounts(const ClusterState& state, const ReclaimPlan& plan, catalog::ApplyDecisions& decisions) {
-  const auto is_blocked = [&](const QueueSummary& queue) {
-    return std::ranges::binary_search(*decisions.blocked_users, queue.user);
+  const auto is_queue_blocked = [&](const QueueSummary& queue) {
+    return is_blocked(state, *decisions.blocked_users, queue);
   };
   for (const DriveInfo& drive : state.drives) {
     const TapeState* tape = drive.mount && !drive.mount->should_stop ? state.find_tape(drive.mount->tape_id) : nullptr;
@@ -74,9 +83,9 @@ void stop_obsolete_mounts(const ClusterState& state, const ReclaimPlan& plan, ca
     if (drive.mount->kind == MountKind::write) {
       should_stop = !can_repack_after_write(state, *tape, 0) && !plan.exhausted_pool_ids.contains(tape->pool_id);
       should_stop |= !drive.mount->is_repack && plan.overcommitted_pool_ids.contains(tape->pool_id);
-    } else if (drive.mount->kind == MountKind::read && !decisions.blocked_users->empty()) {
+    } else if (drive.mount->kind == MountKind::read && !should_unblock_tape(state, *decisions.blocked_users, *tape)) {
       const auto queues = state.recall_queues.find(tape->tape_id);
-      should_stop = queues != state.recall_queues.end() && std::ranges::all_of(queues->second, is_blocked);
+      should_stop = queues != state.recall_queues.end() && std::ranges::all_of(queues->second, is_queue_blocked);
     }
     if (should_stop) decisions.stopped_mount_ids.push_back(drive.mount->mount_id);
   }
@@ -103,6 +112,7 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
     add_baseline_demands(state, *decisions.blocked_users, demands);
   }
   add_maintenance_demands(state, plan_, demands);
+  plan_.guarantee.promote_demands(state, demands);
   // `state` does not yet hold back the space of the repacks that start in this tick.
   for (const TapeId tape_id : decisions.repack_tape_ids) {
     std::erase_if(demands, [pool_id = state.find_tape(tape_id)->pool_id](const Demand& demand) {
@@ -114,6 +124,7 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
   decisions.mounts = assignment.mounts;
   if (is_adaptive) decisions.stopped_mount_ids = select_preemptions(state, demands, assignment);
   if (state.tuning.should_expedite_reads) decisions.expedited_tape_ids = select_expedited_tapes(state, demands);
+  decisions.unblocked_tape_ids = select_unblocked_tapes(state, *decisions.blocked_users);
   decisions.library_costs = compute_library_costs(state, assignment);
   stop_obsolete_mounts(state, plan_, decisions);
   unload_tapes(state, assignment, decisions);

@@ -13,6 +13,7 @@ class Policy {
   catalog::ApplyDecisions decide_mounts(const ClusterState& state);
 
   const std::vector<std::string>& get_alarms() const { return plan_.alarms; }
+  double get_repack_reserve_fraction() const { return plan_.guarantee.get_buffer_fraction(); }
 
  private:
   void unload_tapes(const ClusterState& state, const Assignment& assignment, catalog::ApplyDecisions& decisions);

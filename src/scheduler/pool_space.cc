@@ -26,7 +26,7 @@ PoolSpace measure_pool_space(const PoolState& pool) {
     space.has_repack_mount |= tape->has_mount() && tape->drive->mount->is_repack;
     space.detached_bytes += tape->detached_bytes;
     space.repacking_bytes += tape->detached_bytes;
-    if (tape->is_repacking && !tape->is_disabled) {
+    if (tape->is_repacking && tape->is_modifiable()) {
       returning_bytes += tape->capacity_bytes;
       ++space.repacking_count;
       space.repacking_bytes += get_live_length(*tape);
@@ -51,6 +51,8 @@ PoolSpace measure_pool_space(const PoolState& pool) {
   space.reserved_bytes = space.repacking_bytes + std::max<int64_t>(0, next_repack_bytes - returning_bytes);
   return space;
 }
+
+int64_t get_repack_bytes(const TapeState& tape) { return get_live_length(tape) + get_repack_target_bytes(tape); }
 
 bool is_exhausted(const PoolSpace& space) {
   return space.scratch_count <= space.spare_count || space.free_bytes - space.reserved_bytes < space.max_scratch_bytes;

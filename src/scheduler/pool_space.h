@@ -37,4 +37,7 @@ int64_t get_live_length(const TapeState& tape);
 // The space that a repack can count on. An ingest mount can fill its tape.
 int64_t get_repack_target_bytes(const TapeState& tape);
 
+// What the repack of `tape` takes from the pool's free space, which includes the tape's own.
+int64_t get_repack_bytes(const TapeState& tape);
+
 }  // namespace fta::scheduler

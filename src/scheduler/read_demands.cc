@@ -21,9 +21,9 @@ double get_read_priority(const ClusterState& state, const Demand& demand, double
 }
 
 Demand make_read_demand(const ClusterState& state, const TapeState& tape, const QueueSummary& queue,
-                        const std::vector<QueueSummary>& queues) {
+                        const std::vector<QueueSummary>& queues, bool is_repack) {
   const DriveModel& model = state.model;
-  Demand demand{.is_repack = queue.user.empty(), .tape = &tape, .queue = &queue};
+  Demand demand{.is_repack = is_repack, .tape = &tape, .queue = &queue};
   const int64_t mean_file_bytes = queue.byte_count / queue.job_count;
   demand.is_running = tape.has_mount() && tape.drive->mount->kind == MountKind::read;
   const int64_t lead_bytes = state.tuning.recall_space_cycles * model.cycle_s * model.timings.drive_rate_bytes_per_s;
@@ -39,7 +39,26 @@ Demand make_read_demand(const ClusterState& state, const TapeState& tape, const 
   return demand;
 }
 
+bool can_serve_queue(const ClusterState& state, const std::vector<std::string>& blocked_users,
+                     const QueueSummary& queue) {
+  return state.buffer.can_store_file(queue.min_file_bytes, queue.user.empty()) &&
+         !is_blocked(state, blocked_users, queue);
+}
+
 }  // namespace
+
+bool is_blocked(const ClusterState& state, const std::vector<std::string>& blocked_users, const QueueSummary& queue) {
+  return std::ranges::binary_search(blocked_users, queue.user) ||
+         std::ranges::binary_search(state.over_budget_users, queue.user);
+}
+
+bool should_unblock_tape(const ClusterState& state, const std::vector<std::string>& blocked_users,
+                         const TapeState& tape) {
+  const auto queues = tape.is_repacking ? state.recall_queues.find(tape.tape_id) : state.recall_queues.end();
+  return queues != state.recall_queues.end() && std::ranges::any_of(queues->second, [&](const QueueSummary& queue) {
+           return !queue.user.empty() && !can_serve_queue(state, blocked_users, queue);
+         });
+}
 
 std::vector<std::string> select_blocked_users(const ClusterState& state) {
   const double limit_bytes = state.buffer.recall_limit_bytes;
@@ -69,10 +88,11 @@ std::vector<Demand> list_read_demands(const ClusterState& state, const std::vect
   for (const auto& [tape_id, queues] : state.recall_queues) {
     const TapeState* tape = state.find_tape(tape_id);
     if (tape == nullptr || !state.is_mountable(*tape)) continue;
+    const bool is_unblocked = should_unblock_tape(state, blocked_users, *tape);
     for (const QueueSummary& queue : queues) {
-      if (!state.buffer.can_store_file(queue.min_file_bytes, queue.user.empty())) continue;
-      if (std::ranges::binary_search(blocked_users, queue.user)) continue;
-      demands.push_back(make_read_demand(state, *tape, queue, queues));
+      if (is_unblocked ? state.buffer.can_store_file(queue.min_file_bytes, true)
+                       : can_serve_queue(state, blocked_users, queue))
+        demands.push_back(make_read_demand(state, *tape, queue, queues, is_unblocked || queue.user.empty()));
     }
   }
   return demands;

@@ -9,6 +9,13 @@ namespace fta::scheduler {
 // Returns, in order, the users whose recalls must wait because their pins hold too much of the recall share.
 std::vector<std::string> select_blocked_users(const ClusterState& state);
 
+// True if the queue's user is in `blocked_users`, or over its pin budget.
+bool is_blocked(const ClusterState& state, const std::vector<std::string>& blocked_users, const QueueSummary& queue);
+
+// True if the tape's repack waits for a user's job that cannot be served. See ApplyDecisions::unblocked_tape_ids.
+bool should_unblock_tape(const ClusterState& state, const std::vector<std::string>& blocked_users,
+                         const TapeState& tape);
+
 bool is_interactive(const QueueSummary& queue);
 
 // Returns a demand, with no priority yet, for each tape and user whose tape is mountable and whose files fit.

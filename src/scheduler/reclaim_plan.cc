@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "scheduler/repack_starter.h"
 #include "scheduler/verify_selection.h"
@@ -13,84 +14,12 @@ constexpr double kMostlyDeadRatio = 2.0 / 3;
 // A repack that nothing needs yet waits for the purge of a large delete. Together they saturate the catalog.
 constexpr double kMaxPurgeLagS = 1;
 constexpr double kShortageDeadRatio = 0.1;
-constexpr double kMaxPriority = 3;
-constexpr double kSafetyMargin = 0.15;  // The fraction of the deadline that the plan leaves unused.
 constexpr double kShortagePriority = 0.8;
-
-struct ReclaimTask {
-  const TapeState* tape = nullptr;
-  double deadline_at_s = 0;
-  std::pair<int64_t, TapeId> order;  // Among equal deadlines. A copy, so that sorting does not touch the tapes.
-  double own_priority = 0;           // If it had all the drives that it can use.
-  double priority = 0;               // Given the tasks with earlier deadlines, and the later ones that it delays.
-};
-
-bool needs_erase(const TapeState& tape) {
-  return tape.is_scratch ? tape.dead_bytes > 0 || tape.tail_since_s : tape.tail_since_s && !tape.is_being_reclaimed();
-}
+// Every repack starts once this fraction of the deadline has passed, which leaves time for a wrong forecast.
+constexpr double kLatestStartFraction = 0.55;
 
 double get_dead_ratio(const TapeState& tape) {
   return 1.0 * tape.dead_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
-}
-
-double get_live_s(const ClusterState& state, const TapeState& tape) {
-  return state.model.get_transfer_s(tape.live_bytes, tape.live_file_count);
-}
-
-// The elapsed time of a repack with enough drives: one drive reads, with pauses for buffer space, while others write,
-// and then one erases.
-double get_repack_latency_s(const ClusterState& state, const TapeState& tape) {
-  return 1.6 * get_live_s(state, tape) + 3 * state.model.cycle_s;
-}
-
-double get_deadline_at_s(const ClusterState& state, const TapeState& tape) {
-  const double since_s =
-      std::min(tape.oldest_delete_at_s.value_or(state.now_s), tape.tail_since_s.value_or(state.now_s));
-  return since_s + state.settings.reclaim_deadline_s;
-}
-
-double get_time_left_s(const ClusterState& state, double deadline_at_s) {
-  return deadline_at_s - kSafetyMargin * state.settings.reclaim_deadline_s - state.now_s;
-}
-
-// The drives that users leave, or that the buffer can serve: each holds up to half a cycle of its transfer there.
-double estimate_repack_drives(const ClusterState& state) {
-  const BufferState& buffer = state.buffer;
-  const double buffer_bytes = std::min<double>(buffer.repack_available_bytes + buffer.repack_bytes,
-                                               state.tuning.repack_buffer_share * buffer.capacity_bytes);
-  const double buffered_count = std::max(1.0, 2 * state.model.get_transfer_s(buffer_bytes) / state.model.cycle_s);
-  const double drive_count = std::max(1, state.usable_drive_count);
-  return std::min(buffered_count,
-                  std::max(state.tuning.repack_share * drive_count, drive_count - state.user_drive_count));
-}
-
-// Returns the tasks, earliest deadline first. Twins have the same deadline and size, so they are adjacent.
-std::vector<ReclaimTask> list_reclaim_tasks(const ClusterState& state) {
-  std::vector<ReclaimTask> tasks;
-  for (const auto& [tape_id, tape] : state.tapes) {
-    if (needs_erase(tape) || needs_repack(tape))
-      tasks.push_back({&tape, get_deadline_at_s(state, tape), {-tape.live_bytes, tape_id}});
-  }
-  std::ranges::sort(tasks, {}, [](const ReclaimTask& task) { return std::tie(task.deadline_at_s, task.order); });
-  const double drive_count = estimate_repack_drives(state);
-  const double transfer_count = 1 + 1.0 / state.settings.tape_copies;  // The copies of a file share one read.
-  double work_s = 0;
-  for (ReclaimTask& task : tasks) {
-    if (task.tape->is_disabled) continue;
-    const bool is_repack = needs_repack(*task.tape) && task.tape->live_file_count > 0;
-    const double latency_s = is_repack ? get_repack_latency_s(state, *task.tape) : 2 * state.model.cycle_s;
-    const double time_left_s = std::max(1e-3, get_time_left_s(state, task.deadline_at_s));
-    work_s += state.model.cycle_s + (is_repack ? transfer_count * get_live_s(state, *task.tape) : 0);
-    task.own_priority = std::min(kMaxPriority, latency_s / time_left_s);
-    task.priority = std::min(kMaxPriority, (work_s / drive_count + 3 * state.model.cycle_s) / time_left_s);
-  }
-  double later_priority = 0;
-  for (auto task = tasks.rbegin(); task != tasks.rend(); ++task) {
-    later_priority = std::max(later_priority, task->priority);
-    // The increment keeps equal priorities in deadline order.
-    task->priority = std::max(later_priority, task->own_priority) + 1e-7 * (task - tasks.rbegin());
-  }
-  return tasks;
 }
 
 // Starts, most dead first, the repacks that a short pool needs, and the cheap ones while drives are idle.
@@ -122,15 +51,31 @@ void start_early_repacks(const ClusterState& state, const std::vector<ReclaimTas
   for (const Candidate& candidate : candidates) starter.try_start(*candidate.tape, candidate.drive_multiple);
 }
 
-void add_deadline_alarm(const ClusterState& state, const std::vector<ReclaimTask>& tasks, ReclaimPlan& plan) {
-  const auto is_at_risk = [&](const ReclaimTask& task) {
-    return task.priority >= kMaxPriority || get_time_left_s(state, task.deadline_at_s) <= 0;
-  };
-  if (const auto task = std::ranges::find_if(tasks, is_at_risk); task != tasks.end()) {
+// An outage of drives or a disabled tape may end in time, so it counts only from when it uses up the safety margin.
+bool is_at_risk(const ClusterState& state, const ReclaimTask& task) {
+  const double time_left_s = get_time_left_s(state, task.deadline_at_s);
+  if (task.obstacle.empty()) return task.finish_at_s > task.deadline_at_s || time_left_s <= 0;
+  return task.obstacle == kNoSpaceObstacle || task.finish_at_s - state.now_s >= time_left_s;
+}
+
+// Names the tape that is predicted to be latest, relative to its deadline.
+void add_deadline_alarms(const ClusterState& state, const std::vector<ReclaimTask>& tasks, ReclaimPlan& plan) {
+  if (state.purge_lag_s > (1 - kSafetyMargin) * state.settings.reclaim_deadline_s) {
     plan.alarms.push_back(
-        fmt::format("reclaim_deadline_s is at risk for {} tapes; the deadline of tape {} is in {:.0f} s",
-                    std::ranges::count_if(tasks, is_at_risk), task->tape->name, task->deadline_at_s - state.now_s));
+        fmt::format("reclaim_deadline_s is at risk: the purge is {:.0f} s behind", state.purge_lag_s));
   }
+  std::vector<ReclaimTask> late_tasks;
+  std::ranges::copy_if(tasks, std::back_inserter(late_tasks), std::bind_front(is_at_risk, std::cref(state)));
+  if (late_tasks.empty()) return;
+  const ReclaimTask& latest = *std::ranges::max_element(late_tasks, {}, [](const ReclaimTask& task) {
+    return std::pair(!task.obstacle.empty(), task.finish_at_s - task.deadline_at_s);
+  });
+  const std::string prediction =
+      latest.obstacle.empty() ? fmt::format("its predicted finish is in {:.0f} s", latest.finish_at_s - state.now_s)
+                              : fmt::format("it cannot be reclaimed while {}", latest.obstacle);
+  plan.alarms.push_back(
+      fmt::format("reclaim_deadline_s is at risk for {} tapes; the deadline of tape {} is in {:.0f} s, and {}",
+                  late_tasks.size(), latest.tape->name, latest.deadline_at_s - state.now_s, prediction));
 }
 
 }  // namespace
@@ -143,7 +88,7 @@ bool can_repack_after_write(const ClusterState& state, const TapeState& tape, do
   if (is_repacked_before_full && state.tuning.should_close_dirty_tapes) return false;
   const double latency_s = get_repack_latency_s(state, tape) + write_cycles * state.model.cycle_s;
   // A deadline that no tape could meet must not cut every tape short.
-  return get_live_s(state, tape) < state.model.cycle_s || latency_s < 0.7 * time_left_s;
+  return get_live_s(state, tape) < state.model.cycle_s || latency_s < state.tuning.max_tape_urgency * time_left_s;
 }
 
 double ReclaimPlan::get_priority(TapeId tape_id) const {
@@ -166,17 +111,20 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     plan.alarms.push_back(fmt::format("pool {} has no scratch tape for new files ({} held back for repack)", pool.name,
                                       space.scratch_count));
   }
-  const std::vector<ReclaimTask> tasks = list_reclaim_tasks(state);
+  const ReclaimForecast forecast = forecast_reclaim(state, starter.get_spaces());
+  const std::vector<ReclaimTask>& tasks = forecast.tasks;
+  plan.guarantee = ReclaimGuarantee(state, forecast);
   for (const ReclaimTask& task : tasks) {
     const TapeState& tape = *task.tape;
-    const bool is_late = get_time_left_s(state, task.deadline_at_s) < kSafetyMargin * state.settings.reclaim_deadline_s;
-    if (tape.dead_bytes > 0 && (task.priority >= state.tuning.repack_start_priority || is_late)) {
-      starter.try_start(tape, task.own_priority >= state.tuning.repack_start_priority ? 4 : 2);
+    const bool is_late =
+        task.deadline_at_s - state.now_s < (1 - kLatestStartFraction) * state.settings.reclaim_deadline_s;
+    if (tape.dead_bytes > 0 && (task.urgency >= state.tuning.repack_start_priority || is_late)) {
+      starter.try_start(tape, task.own_urgency >= state.tuning.repack_start_priority ? 4 : 2);
     }
     if (needs_erase(tape)) plan.erase_tape_ids.push_back(tape.tape_id);
     if (!needs_erase(tape) && !tape.is_repacking) continue;
     // Work that is on schedule yields to users; it overtakes them as it falls behind.
-    double priority = std::pow(std::max(task.priority, is_late ? 1.0 : 0.0), 2) * state.tuning.repack_priority_factor;
+    double priority = std::pow(std::max(task.urgency, is_late ? 1.0 : 0.0), 2) * state.tuning.repack_priority_factor;
     if (tape.is_repacking) {
       const bool is_needed_now = tape.intact_length || is_low_on_scratch(starter.get_space(tape.pool_id));
       priority = std::max(priority, is_needed_now ? kShortagePriority : 0);
@@ -186,7 +134,7 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
   }
   start_early_repacks(state, tasks, plan, starter);
   plan.repack_tape_ids = starter.finish_starts();
-  add_deadline_alarm(state, tasks, plan);
+  add_deadline_alarms(state, tasks, plan);
   plan.verify_tape_ids = select_verify_tapes(state);
   return plan;
 }

@@ -1,7 +1,7 @@
 // Decides which tapes to repack, erase and verify, and how urgent each is.
 #pragma once
 
-#include "scheduler/demand.h"
+#include "scheduler/reclaim_guarantee.h"
 
 namespace fta::scheduler {
 
@@ -15,6 +15,7 @@ struct ReclaimPlan {
   // work gets its share of the drives from now on.
   std::unordered_map<TapeId, double> priorities;
   double max_priority = 0;
+  ReclaimGuarantee guarantee;
   std::vector<TapeId> erase_tape_ids;
   std::vector<TapeId> verify_tape_ids;
   std::set<PoolId> exhausted_pool_ids;      // Ingest can get no new tape.

@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
+#include "scheduler/reclaim_forecast.h"
+
 namespace fta::scheduler {
 namespace {
-
-// What the repack of `tape` takes from the pool's free space, which includes the tape's own.
-int64_t get_repack_bytes(const TapeState& tape) { return get_live_length(tape) + get_repack_target_bytes(tape); }
 
 bool fits_in_bytes(const PoolSpace& space, const TapeState& tape, int64_t margin_bytes) {
   return space.repacking_bytes + get_repack_bytes(tape) + margin_bytes <= space.free_bytes;
@@ -24,15 +23,13 @@ bool fits_in_any_order(const PoolSpace& space, const TapeState& tape) {
 
 }  // namespace
 
-bool needs_repack(const TapeState& tape) { return !tape.is_scratch && (tape.dead_bytes > 0 || tape.is_repacking); }
-
 RepackStarter::RepackStarter(const ClusterState& state) : state_(state) {
   for (const auto& [pool_id, pool] : state.pools) spaces_[pool_id] = measure_pool_space(pool);
 }
 
 void RepackStarter::try_start(const TapeState& tape, double drive_multiple) {
   const PoolSpace& space = spaces_.at(tape.pool_id);
-  if (tape.is_repacking || tape.is_disabled || !needs_repack(tape) || started_ids_.contains(tape.tape_id)) return;
+  if (tape.is_repacking || !tape.is_modifiable() || !needs_repack(tape) || started_ids_.contains(tape.tape_id)) return;
   // The copies of one tape start together, also over the limit. Further tapes of the same size do not.
   const bool is_other_copy = last_tape_ != nullptr && started_copy_count_ < state_.settings.tape_copies &&
                              last_tape_->pool_id != tape.pool_id && last_tape_->live_bytes == tape.live_bytes;
@@ -55,19 +52,21 @@ void RepackStarter::try_start(const TapeState& tape, double drive_multiple) {
 std::vector<TapeId> RepackStarter::finish_starts() {
   for (const auto& [pool_id, space] : spaces_) {
     if (space.repacking_count > 0 || space.repacking_bytes > 0 || space.has_repack_mount) continue;
-    const TapeState* tape = space.scratch_count == 0 ? find_tape_to_merge(state_.pools.at(pool_id), space) : nullptr;
+    const TapeState* tape = space.scratch_count == 0 ? find_next_spare(state_.pools.at(pool_id), space) : nullptr;
     if (tape == nullptr) tape = fallback_tapes_[pool_id];  // Refusing it too would be a certain stall.
     if (tape != nullptr) start_repack(*tape);
   }
   return std::move(tape_ids_);
 }
 
-// A repair can leave the reserve divided among partly written tapes. Emptying the shortest makes it one tape again.
-const TapeState* RepackStarter::find_tape_to_merge(const PoolState& pool, const PoolSpace& space) const {
+// A repair can use part of the spare tape. Emptying a tape that has free or dead space restores it, and
+// get_repair_space in the catalog ensures that one fits.
+const TapeState* RepackStarter::find_next_spare(const PoolState& pool, const PoolSpace& space) const {
   const TapeState* shortest = nullptr;
   for (const TapeState* tape : pool.tapes) {
-    if (!tape->is_appendable() || tape->has_mount() || !state_.is_mountable(*tape) || !fits_in_any_order(space, *tape))
-      continue;
+    const bool has_dead_space = needs_repack(*tape) && tape->is_modifiable() && !tape->is_being_reclaimed();
+    if (!tape->is_appendable() && !has_dead_space) continue;
+    if (tape->has_mount() || !state_.is_mountable(*tape) || !fits_in_any_order(space, *tape)) continue;
     if (shortest == nullptr || tape->live_bytes < shortest->live_bytes) shortest = tape;
   }
   return shortest;

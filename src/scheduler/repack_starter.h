@@ -5,13 +5,12 @@
 
 namespace fta::scheduler {
 
-bool needs_repack(const TapeState& tape);
-
 // Serves one plan.
 class RepackStarter {
  public:
   explicit RepackStarter(const ClusterState& state);
 
+  const std::map<PoolId, PoolSpace>& get_spaces() const { return spaces_; }
   const PoolSpace& get_space(PoolId pool_id) const { return spaces_.at(pool_id); }
 
   // Call in order of urgency. `drive_multiple` limits the pool's concurrent repacks, relative to its drives.
@@ -22,7 +21,7 @@ class RepackStarter {
   std::vector<TapeId> finish_starts();
 
  private:
-  const TapeState* find_tape_to_merge(const PoolState& pool, const PoolSpace& space) const;
+  const TapeState* find_next_spare(const PoolState& pool, const PoolSpace& space) const;
   void start_repack(const TapeState& tape);
 
   const ClusterState& state_;

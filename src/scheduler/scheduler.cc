@@ -13,7 +13,7 @@ Scheduler::Scheduler(const node::NodeContext& context)
       monitor_(settings_.lease_timeout_s, settings_.heartbeat_interval_s) {
   membership_.set_reporter([this](catalog::NodeReport& report) {
     const std::lock_guard lock(leader_mutex_);
-    if (leader_) report.alarms = leader_->get_alarms();
+    if (leader_) leader_->fill_report(report);
   });
   context.add_json_route<catalog::Empty>(kTicksPath, auth::Permission::internal,
                                          [metrics = metrics_](const catalog::Empty&) {

@@ -36,6 +36,9 @@ struct Tuning {
   double repack_share = 0.3;              // Of the drives; the least that the reclaim plan counts on.
   double repack_start_priority = 0.7;     // Repack starts when it needs this fraction of the time left.
   double repack_priority_factor = 0.3;    // The priority of reclaim work that is just on schedule.
+  double guarantee_start_urgency = 0.5;   // Reclaim that needs this fraction of all drive time starts to pass users.
+  double guarantee_full_urgency = 0.9;    // From this fraction on it passes them on every drive.
+  double max_tape_urgency = 0.35;         // A tape takes writes until its repack needs this fraction of the time left.
   double repack_horizon_cycles = 0.25;    // Like write_horizon_cycles. Short, since queued rewrites hold buffer space.
   double repack_buffer_share = 0.35;      // Repack reads start only while repack holds less of the buffer.
   double recall_space_cycles = 0.25;      // A read counts this much of its transfer against the free buffer space.
@@ -51,8 +54,9 @@ struct Tuning {
              spare_drive_share, loaded_tape_factor, preemption_factor, urgent_priority, short_quantum_cycles,
              long_quantum_cycles, write_interrupt_priority, empty_drive_share, library_cost_scale,
              should_expedite_reads, should_steal_reads, repack_priority_factor, repack_share, repack_start_priority,
-             repack_horizon_cycles, repack_buffer_share, recall_space_cycles, should_close_dirty_tapes,
-             cta_threshold_cycles, cta_age_cycles, is_cta_interactive_first)
+             max_tape_urgency, guarantee_start_urgency, guarantee_full_urgency, repack_horizon_cycles,
+             repack_buffer_share, recall_space_cycles, should_close_dirty_tapes, cta_threshold_cycles, cta_age_cycles,
+             is_cta_interactive_first)
 };
 
 }  // namespace fta::scheduler

@@ -8,6 +8,7 @@ namespace fta::scheduler {
 namespace {
 
 constexpr double kMinWritePriority = 0.05;
+constexpr double kRewritesPerRead = 1.25;  // Write mounts per pool. Above 1, so that a backlog shrinks.
 
 // Includes an upper bound of the framing.
 bool has_space(const TapeState& tape, int64_t file_bytes) {
@@ -35,7 +36,9 @@ std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id,
   const double age_s = queue.job_count > 0 ? state.get_age_s(queue.oldest_at_s) : 0;
 
   std::vector<Demand> demands = list_write_mounts(state, pool_id, is_repack);
-  const size_t max_count = std::min<size_t>(demands.size() + queue.job_count, state.count_usable_drives(pool));
+  size_t max_count = std::min<size_t>(demands.size() + queue.job_count, state.count_usable_drives(pool));
+  if (is_repack)
+    max_count = std::min<size_t>(max_count, std::ceil(kRewritesPerRead * get_max_repack_read_count(state)));
   for (size_t index = 0; index < std::max(max_count, demands.size()); ++index) {
     const double wait_s = index == 0 ? age_s + horizon_s : work_s / index - horizon_s;
     const bool is_further_mount = index > 0 && index >= demands.size() && !is_repack;

@@ -14,7 +14,8 @@ constexpr size_t kTapeDatasetCount = 8;
 
 catalog::QueueSummary ModelCatalog::summarize_archive_job(size_t file_index, size_t pool_index, bool is_held) const {
   const ModelFile& file = files_[file_index];
-  const QueueKind claimable_kind = file.is_archived ? QueueKind::repack_archive : QueueKind::archive;
+  const QueueKind claimable_kind =
+      file.copies[pool_index].is_repack_job ? QueueKind::repack_archive : QueueKind::archive;
   return {.kind = is_held ? QueueKind::held_archive : claimable_kind,
           .key = static_cast<int64_t>(pool_index + 1),
           .job_count = 1,
@@ -24,7 +25,7 @@ catalog::QueueSummary ModelCatalog::summarize_archive_job(size_t file_index, siz
 
 void ModelCatalog::queue_archive_job(size_t file_index, size_t pool_index) {
   const ModelFile& file = files_[file_index];
-  archive_queues_[{pool_index, file.is_archived}].add_job(
+  archive_queues_[{pool_index, file.copies[pool_index].is_repack_job}].add_job(
       {*file.copies[pool_index].job_created_at_s, file_index, file.dataset_index});
   summaries_.add_job(summarize_archive_job(file_index, pool_index, false));
 }
@@ -32,7 +33,7 @@ void ModelCatalog::queue_archive_job(size_t file_index, size_t pool_index) {
 bool ModelCatalog::unqueue_archive_job(size_t file_index, size_t pool_index) {
   const ModelFile& file = files_[file_index];
   const ArchiveJob job{*file.copies[pool_index].job_created_at_s, file_index, file.dataset_index};
-  const bool was_queued = archive_queues_[{pool_index, file.is_archived}].remove_job(job);
+  const bool was_queued = archive_queues_[{pool_index, file.copies[pool_index].is_repack_job}].remove_job(job);
   if (was_queued) summaries_.remove_job(summarize_archive_job(file_index, pool_index, false));
   return was_queued;
 }
@@ -108,7 +109,7 @@ void ModelCatalog::record_segments(ModelTape& tape, const std::deque<size_t>& fi
       report.archived_bytes += file.size;
       --unfinished_count;
     }
-    if (file.is_archived) reconcile_file(file_index);
+    reconcile_file(file_index);
   }
 }
 

@@ -9,17 +9,24 @@ ModelBuffer::ModelBuffer(const Settings& settings)
 }
 
 int64_t ModelBuffer::get_available_bytes(SpaceClass space_class) const {
+  const auto own_index = static_cast<size_t>(space_class);
+  int64_t free_bytes = capacity_bytes_;
   int64_t available_bytes = capacity_bytes_;
   for (size_t index = 0; index < class_bytes_.size(); ++index) {
-    const int64_t floor_bytes =
-        index == static_cast<size_t>(space_class) ? 0 : floor_fractions_[index] * capacity_bytes_;
+    double floor_fraction = floor_fractions_[index];
+    if (index == static_cast<size_t>(SpaceClass::repack))
+      floor_fraction = std::max(floor_fraction, repack_reserve_fraction_);
+    const int64_t floor_bytes = index == own_index ? 0 : floor_fraction * capacity_bytes_;
+    free_bytes -= class_bytes_[index];
     available_bytes -= std::max(class_bytes_[index], floor_bytes);
   }
-  return std::max<int64_t>(0, available_bytes);
+  const int64_t unused_floor_bytes = floor_fractions_[own_index] * capacity_bytes_ - class_bytes_[own_index];
+  return std::max<int64_t>({0, available_bytes, std::min(free_bytes, unused_floor_bytes)});
 }
 
 scheduler::BufferState ModelBuffer::get_state() const {
   scheduler::BufferState state;
+  state.node_count = 1;
   state.capacity_bytes = capacity_bytes_;
   state.ingest_bytes = class_bytes_[static_cast<size_t>(SpaceClass::ingest)];
   state.repack_bytes = class_bytes_[static_cast<size_t>(SpaceClass::repack)];

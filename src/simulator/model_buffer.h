@@ -16,6 +16,7 @@ class ModelBuffer {
   explicit ModelBuffer(const Settings& settings);
 
   int64_t get_available_bytes(SpaceClass space_class) const;
+  void set_repack_reserve(double fraction) { repack_reserve_fraction_ = fraction; }
   scheduler::BufferState get_state() const;
   bool contains(size_t file_index) const { return replicas_.contains(file_index); }
 
@@ -36,6 +37,7 @@ class ModelBuffer {
   const int64_t capacity_bytes_;
   const int replica_count_;
   const std::array<double, 3> floor_fractions_;  // By SpaceClass.
+  double repack_reserve_fraction_ = 0;
   int64_t used_bytes_ = 0;
   std::array<int64_t, 3> class_bytes_{};
   std::unordered_map<size_t, Replica> replicas_;

@@ -150,6 +150,7 @@ void ModelCatalog::reconcile_file(size_t file_index) {
     has_all_copies = false;
     if (copy.job_created_at_s || !buffer.contains(file_index)) continue;
     copy.job_created_at_s = now_s;
+    copy.is_repack_job = copy.tape != nullptr;
     queue_archive_job(file_index, pool_index);
   }
   if (buffer.contains(file_index)) {
@@ -194,9 +195,9 @@ void ModelCatalog::apply_decisions(const catalog::ApplyDecisions& decisions) {
   for (const TapeId tape_id : decisions.repack_tape_ids) {
     ModelTape& tape = change_tape(tape_id);
     tape.info.is_repacking = !tape.info.is_scratch;
-    for (const auto& [position, file_index] : tape.segments) {
-      if (files_[file_index].is_archived) reconcile_file(file_index);
-    }
+  }
+  for (const TapeId tape_id : decisions.repack_tape_ids) {
+    for (const auto& [position, file_index] : get_tape(tape_id).segments) reconcile_file(file_index);
   }
 }
 

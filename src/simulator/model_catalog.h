@@ -27,6 +27,7 @@ struct ModelFile {
     ModelTape* tape = nullptr;
     int64_t position = 0;
     std::optional<double> job_created_at_s;  // Set while it has an archive job, claimed or not.
+    bool is_repack_job = false;
   };
   struct Request {
     std::string user;

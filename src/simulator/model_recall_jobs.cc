@@ -9,6 +9,7 @@ namespace {
 using catalog::QueueKind;
 
 constexpr int64_t kRepackFileCount = 1'000'000'000;
+constexpr double kNever = std::numeric_limits<double>::infinity();
 
 }  // namespace
 
@@ -25,7 +26,9 @@ void ModelCatalog::queue_recall(size_t file_index, bool is_rerouting) {
     const bool is_current = file.recall_job && file.recall_job->key == tape_id;
     const int cost = get_read_cost(*candidate.tape);
     const auto hash = static_cast<uint32_t>(tape_id * tape_id * 2'654'435'761);
-    return std::tuple(is_rerouting && cost >= 900, is_current == is_rerouting, cost, hash);
+    const catalog::TapeInfo& tape = candidate.tape->info;
+    const double deleted_at_s = tape.is_repacking && cost < 900 ? tape.oldest_delete_at_s.value_or(kNever) : kNever;
+    return std::tuple(is_rerouting && cost >= 900, deleted_at_s, is_current == is_rerouting, cost, hash);
   });
   const ModelFile::Request request = file.requests.empty()
                                          ? ModelFile::Request{.file_count = kRepackFileCount}

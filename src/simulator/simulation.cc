@@ -103,6 +103,7 @@ class Simulation {
     const catalog::ApplyDecisions decisions = policy_.decide_mounts(state_);
     decision_times_us_.push_back(1e6 * (get_monotonic_s() - started_at_s));
     catalog_.apply_decisions(decisions);
+    catalog_.buffer.set_repack_reserve(policy_.get_repack_reserve_fraction());
     for (const MountId mount_id : decisions.stopped_mount_ids) {
       get_drive(mount_id).info.mount->should_stop = true;
       ++catalog_.report.counts["stop_orders"];

@@ -56,6 +56,28 @@ TEST(SimulationTest, EveryPolicyFinishesAMixedLoadAndReclaimsInTime) {
   }
 }
 
+TEST(SimulationTest, KeepsTheReclaimDeadlineWhileUsersNeedEveryDrive) {
+  // The repacks need over half of the drive time until their deadline, and ingest alone needs all of it.
+  std::string lines = format_preloads(60, 30);
+  for (int tape_index = 0; tape_index < 40; ++tape_index) {
+    lines += fmt::format(R"({{"t":0,"op":"delete","user":"u","paths":["/old/{}"]}})", 30 * tape_index) + "\n";
+  }
+  for (int index = 0; index < 6000; ++index) {
+    const int time_s = index / 10;
+    lines += fmt::format(R"({{"t":{},"op":"put","user":"u","path":"/new/{}","size":1000000}})", time_s, index) + "\n";
+    if (index % 20 != 0) continue;
+    lines += fmt::format(R"({{"t":{},"op":"recall","user":"analyst","paths":["/old/{}"]}})", time_s,
+                         1200 + time_s * 37 % 600) +
+             "\n";
+  }
+  const auto report = simulate_lines(
+      lines, {.settings = {"drives=20", "tapes=2000", "buffer_capacity_bytes=400000000"}, .tick_cycles = 0.02});
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_THAT(report->reclaim_delay_max_s, testing::Optional(testing::Le(400)));
+  EXPECT_GT(report->refused_put_count, 0);
+  EXPECT_EQ(report->unfinished_count, 0);
+}
+
 TEST(SimulationTest, AwaitsALongReclaimDeadlineOnlyOnRequest) {
   const std::string lines = format_preloads(1, 30) + R"({"t":1,"op":"delete","user":"u","paths":["/old/0"]})";
   SimulationOptions options{.settings = {"reclaim_deadline_s=100000"}};

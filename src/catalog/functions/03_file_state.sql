@@ -89,7 +89,11 @@ BEGIN
                  (SELECT count(*) > 0 FROM recall_jobs
                   WHERE file_id = copy.file_id AND tape_id + 0 = copy.tape_id AND position + 0 = copy.position) is_current
           FROM tape_copies copy WHERE has_key(file_id, files.file_id)) copies
-    ORDER BY NOT is_healthy, is_rerouting AND cost >= 900, is_current = (is_rerouting AND cost < 900), cost, hashint4(tape_id)
+    -- Of the copies that are being repacked, the one with the earliest deadline has the highest priority for a drive.
+    ORDER BY NOT is_healthy, is_rerouting AND cost >= 900,
+             CASE WHEN is_repacking AND cost < 900
+                  THEN (SELECT oldest_delete_at_s FROM tapes WHERE tape_id = copies.tape_id) END,
+             is_current = (is_rerouting AND cost < 900), cost, hashint4(tape_id)
     LIMIT 1) source
   -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
   LEFT JOIN LATERAL (

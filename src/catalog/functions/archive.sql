@@ -55,28 +55,6 @@ BEGIN
   END IF;
 END $$;
 
--- True if the job replaces a damaged or lost copy on a tape that stays in use, and so frees no tape.
-CREATE FUNCTION is_repair_job(id bigint, copy smallint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN EXISTS (SELECT FROM tape_copies WHERE file_id = id AND copy_number = copy AND NOT is_healthy AND NOT is_repacking);
-END $$;
-
--- The bytes that further repair jobs can take and leave the pool's running repacks their space, without which they would
--- never end. Across several tapes, one is the margin for their unused ends, as in the reclaim plan. The leader
--- cannot supply this figure, because several mounts can claim repairs between two of its ticks.
-CREATE FUNCTION get_repair_space(pool int) RETURNS float8 LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  claimed_bytes float8 := (SELECT coalesce(sum(size), 0) FROM archive_jobs
-                           WHERE mount_id IS NOT NULL AND pool_id + 0 = pool AND is_repack AND is_repair_job(file_id, copy_number));
-BEGIN
-  RETURN (
-    SELECT CASE WHEN sum(needed_bytes) = 0 THEN 'infinity'::float8
-                ELSE greatest(max(free_bytes), sum(free_bytes) - max(capacity_bytes)) - sum(needed_bytes) - claimed_bytes END
-    FROM (SELECT capacity_bytes, CASE WHEN is_repacking OR is_full THEN 0 ELSE capacity_bytes - end_position END free_bytes,
-                 detached_bytes + is_repacking::int * end_position::float8 * live_bytes / greatest(1, live_bytes + dead_bytes) needed_bytes
-          FROM tapes WHERE pool_id = pool AND NOT is_disabled) spaces);
-END $$;
-
 CREATE FUNCTION claim_archive_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET enable_sort = off AS $$
 DECLARE
   deleted_file_delay_s CONSTANT float8 := 60;
@@ -137,7 +115,9 @@ BEGIN
       EXIT WHEN NOT FOUND;
       job_bytes := job.size * (1 + framing_ratio) + framing_bytes + 2 * octet_length(job.path);
       is_repair := mount.is_repack AND is_repair_job(job.file_id, job.copy_number);
-      IF is_repair AND repair_space_bytes IS NULL THEN repair_space_bytes := get_repair_space(pool); END IF;
+      IF is_repair AND repair_space_bytes IS NULL THEN
+        repair_space_bytes := get_repair_space(pool, job.file_id, job.copy_number, job_bytes);
+      END IF;
       IF job.path IS NULL THEN
         -- Only the purge drops the job, because a damaged page can hide a live file too.
         UPDATE archive_jobs SET retry_at_s = get_time() + deleted_file_delay_s

@@ -119,7 +119,9 @@ BEGIN
             SELECT jsonb_agg(to_jsonb(node) - '{past_counters, report}'::text[]
                              || jsonb_build_object('buffer', CASE role WHEN 'buffer' THEN report->'buffer' END)
                              ORDER BY node_id)
-            FROM node_reports node))
+            FROM node_reports node),
+          'repack_reserve_fraction', (SELECT report->'repack_reserve_fraction' FROM node_reports node
+                                      WHERE node.incarnation = leader.incarnation))
           FROM leader);
 END $$;
 

@@ -20,7 +20,8 @@ CREATE FUNCTION get_recall_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql ST
 DECLARE
   id int := (SELECT tape_id FROM mounts WHERE mount_id = (request->>'mount_id')::bigint);
   start_position bigint := request->>'start_position';
-  blocked_users text[] := get_blocked_users();
+  is_unblocked boolean := (SELECT id = ANY (unblocked_tape_ids) FROM scheduler_state);
+  blocked_users text[] := CASE WHEN is_unblocked THEN '{}' ELSE get_blocked_users() END;
   max_file_count bigint := (SELECT small_request_file_count FROM scheduler_state WHERE id = ANY (expedited_tape_ids));
 BEGIN
   IF id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
@@ -29,7 +30,8 @@ BEGIN
     IF NOT FOUND THEN max_file_count := NULL; END IF;
   END IF;
   RETURN to_jsonb(ARRAY(
-    SELECT jsonb_build_object('space_class', CASE user_name WHEN '' THEN 'repack' ELSE 'recall' END, 'segment', (
+    SELECT jsonb_build_object('space_class', CASE WHEN user_name = '' OR is_unblocked THEN 'repack' ELSE 'recall' END,
+                              'segment', (
              SELECT description FROM described_segments
              WHERE file_id = job.file_id AND tape_id + 0 = id AND position + 0 = job.position))
     FROM recall_jobs job WHERE tape_id = id AND position >= start_position AND user_name <> ALL (blocked_users)

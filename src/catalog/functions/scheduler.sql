@@ -77,6 +77,7 @@ BEGIN
                   ELSE oldest_at_s END oldest_at_s
       FROM unnest(summaries)) queue),
     'tapes', ARRAY(SELECT described_tapes FROM described_tapes WHERE tape_id = ANY (tape_ids)),
+    'over_budget_users', state.over_budget_users,
     'pools', ARRAY(SELECT pools FROM pools),
     'drives', ARRAY(SELECT drive FROM (
       SELECT drive_id, library_id, activity, head_position, is_up AND NOT is_faulty AND node_id = ANY (live_node_ids) is_usable,
@@ -126,6 +127,7 @@ DECLARE
   stopped_ids bigint[] := select_ids(request, '$.stopped_mount_ids[*]');
   repack_ids int[] := select_ids(request, '$.repack_tape_ids[*]');
   expedited_ids int[] := select_ids(request, '$.expedited_tape_ids[*]');
+  unblocked_ids int[] := select_ids(request, '$.unblocked_tape_ids[*]');
   cost jsonb;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
@@ -135,6 +137,7 @@ BEGIN
   UPDATE scheduler_state
   SET expedited_tape_ids = expedited_ids, small_request_file_count = coalesce((request->>'small_request_file_count')::bigint, 0)
   WHERE expedited_tape_ids <> expedited_ids;
+  UPDATE scheduler_state SET unblocked_tape_ids = unblocked_ids WHERE unblocked_tape_ids <> unblocked_ids;
   FOR cost IN SELECT jsonb_array_elements(request->'library_costs') LOOP
     UPDATE libraries SET read_cost = (cost->'read_cost')::int, has_spare_drives = cost @> '{"has_spare_drives": true}'
     WHERE library_id = (cost->'library_id')::int

@@ -1,0 +1,193 @@
+#include "scheduler/reclaim_forecast.h"
+
+#include <algorithm>
+
+namespace fta::scheduler {
+namespace {
+
+constexpr double kMaxUrgency = 3;
+constexpr double kRepackCycles = 3;  // The mounts of the read, the rewrite and the erase follow each other.
+constexpr double kEraseCycles = 2;   // Includes the wait for a drive.
+constexpr double kResidenceCycles = 0.9;
+// Repack gets this multiple of the drives that users leave, because it passes their recent requests.
+constexpr double kUnusedDriveFactor = 1.2;
+
+// The work of some tasks, by the resource that it needs.
+struct Backlog {
+  std::map<LibraryId, double> drive_s;
+  double buffer_s = 0;                    // The time to pass the live files through the buffer.
+  std::map<PoolId, double> tape_space_s;  // The time of the repacks, as many at once as the free space holds.
+};
+
+// The most buffer space that repack can get. Ingest drains and gives up its excess, but pins can last for days.
+double get_repack_buffer_bytes(const ClusterState& state) {
+  const BufferState& buffer = state.buffer;
+  const double ingest_excess_bytes =
+      std::max(0.0, buffer.ingest_bytes - state.settings.ingest_floor_fraction * buffer.capacity_bytes);
+  const double byte_count = buffer.repack_available_bytes + buffer.repack_bytes + ingest_excess_bytes;
+  return std::max(1.0, std::min(byte_count, state.tuning.repack_buffer_share * buffer.capacity_bytes));
+}
+
+// The time from the read of a file until its rewrites are recorded and its space is reported as free.
+double get_residence_s(const ClusterState& state) {
+  return kResidenceCycles * state.model.cycle_s + 2 * state.settings.heartbeat_interval_s;
+}
+
+// One file passes at a time even if it exceeds the space.
+double get_buffer_time_s(const ClusterState& state, const TapeState& tape) {
+  return get_residence_s(state) *
+         std::min<double>(tape.live_file_count, tape.live_bytes / get_repack_buffer_bytes(state));
+}
+
+double count_concurrent_repacks(const PoolSpace& space, const TapeState& tape) {
+  const int64_t usable_bytes = space.free_bytes - space.max_capacity_bytes;  // See RepackStarter::try_start.
+  return std::max(1.0, 1.0 * usable_bytes / std::max<int64_t>(1, get_live_length(tape)));
+}
+
+// True if an adjacent task of another pool appears to hold the same files, so that one read serves both.
+bool has_twin(const std::vector<ReclaimTask>& tasks, size_t index) {
+  const auto is_twin = [&](size_t other_index) {
+    return other_index < tasks.size() && tasks[other_index].tape->pool_id != tasks[index].tape->pool_id &&
+           tasks[other_index].tape->live_bytes == tasks[index].tape->live_bytes;
+  };
+  return (index > 0 && is_twin(index - 1)) || is_twin(index + 1);
+}
+
+// A disputed tape keeps its data (R10), under an alarm of the catalog.
+std::vector<ReclaimTask> list_reclaim_tasks(const ClusterState& state) {
+  std::vector<ReclaimTask> tasks;
+  for (const auto& [tape_id, tape] : state.tapes) {
+    if (!tape.is_disputed && (needs_erase(tape) || needs_repack(tape)))
+      tasks.push_back({&tape, get_deadline_at_s(state, tape), {-tape.live_bytes, tape_id}});
+  }
+  std::ranges::sort(tasks, {}, [](const ReclaimTask& task) { return std::tie(task.deadline_at_s, task.order); });
+  return tasks;
+}
+
+void find_obstacles(const ClusterState& state, const std::map<PoolId, PoolSpace>& spaces,
+                    std::vector<ReclaimTask>& tasks) {
+  std::set<PoolId> progressing_pool_ids;  // One repack that fits frees a tape for the next.
+  for (ReclaimTask& task : tasks) {
+    const TapeState& tape = *task.tape;
+    if (state.count_usable_drives(tape.library_id) == 0) task.obstacle = "its library has no usable drive";
+    if (tape.is_disabled) {
+      task.obstacle = "it is disabled";
+    } else if (tape.is_being_reclaimed() ||
+               (needs_repack(tape) && get_repack_bytes(tape) <= spaces.at(tape.pool_id).free_bytes)) {
+      progressing_pool_ids.insert(tape.pool_id);
+    }
+  }
+  for (ReclaimTask& task : tasks) {
+    if (task.obstacle.empty() && needs_repack(*task.tape) && !progressing_pool_ids.contains(task.tape->pool_id))
+      task.obstacle = kNoSpaceObstacle;
+  }
+}
+
+// Adds the repack of `tape`, with `read_share` of its read, to `backlog`. Returns its latency with enough drives.
+double add_repack(const ClusterState& state, const PoolSpace& space, const TapeState& tape, double read_share,
+                  Backlog& backlog) {
+  const PoolState& pool = state.pools.at(tape.pool_id);
+  const double cycle_s = state.model.cycle_s;
+  const int drive_count = state.count_usable_drives(pool);
+  const double transfer_s =
+      state.model.get_transfer_s(state.get_write_slowdown(pool) * tape.live_bytes, tape.live_file_count);
+  const double buffer_s = get_buffer_time_s(state, tape);
+  // A lone drive exchanges the two tapes whenever the buffer is full or empty.
+  const double exchange_s = drive_count == 1 ? 2 * buffer_s : 0;
+  const double latency_s =
+      std::max(get_repack_latency_s(state, tape), std::max(transfer_s, buffer_s) + kRepackCycles * cycle_s);
+  backlog.drive_s[tape.library_id] += read_share * (cycle_s + transfer_s) + transfer_s + exchange_s;
+  backlog.buffer_s += read_share * buffer_s;
+  backlog.tape_space_s[tape.pool_id] += latency_s / count_concurrent_repacks(space, tape);
+  return latency_s + get_queued_rewrite_s(state, pool) / (drive_count / 2.0);
+}
+
+// Raises each task's urgency to that of the later tasks, which wait for it.
+void propagate_urgencies(std::vector<ReclaimTask>& tasks) {
+  double later_urgency = 0;
+  for (auto task = tasks.rbegin(); task != tasks.rend(); ++task) {
+    later_urgency = std::max(later_urgency, task->urgency);
+    // The increment keeps equal urgencies in deadline order.
+    task->urgency = std::max(later_urgency, task->own_urgency) + 1e-7 * (task - tasks.rbegin());
+  }
+}
+
+}  // namespace
+
+bool needs_repack(const TapeState& tape) { return !tape.is_scratch && (tape.dead_bytes > 0 || tape.is_repacking); }
+
+bool needs_erase(const TapeState& tape) {
+  return tape.is_scratch ? tape.dead_bytes > 0 || tape.tail_since_s : tape.tail_since_s && !tape.is_being_reclaimed();
+}
+
+double get_deadline_at_s(const ClusterState& state, const TapeState& tape) {
+  const double since_s =
+      std::min(tape.oldest_delete_at_s.value_or(state.now_s), tape.tail_since_s.value_or(state.now_s));
+  return since_s + state.settings.reclaim_deadline_s;
+}
+
+double get_time_left_s(const ClusterState& state, double deadline_at_s) {
+  return deadline_at_s - kSafetyMargin * state.settings.reclaim_deadline_s - state.now_s;
+}
+
+double get_live_s(const ClusterState& state, const TapeState& tape) {
+  return state.model.get_transfer_s(tape.live_bytes, tape.live_file_count);
+}
+
+double get_repack_latency_s(const ClusterState& state, const TapeState& tape) {
+  return 1.6 * get_live_s(state, tape) + kRepackCycles * state.model.cycle_s;
+}
+
+double get_queued_rewrite_s(const ClusterState& state, const PoolState& pool) {
+  const QueueSummary& queue = pool.repack_queue;
+  return state.model.get_transfer_s(state.get_write_slowdown(pool) * queue.byte_count, queue.job_count);
+}
+
+double get_repack_read_bytes(const ClusterState& state) {
+  return get_residence_s(state) * state.model.timings.drive_rate_bytes_per_s;
+}
+
+int get_max_repack_read_count(const ClusterState& state) {
+  return std::ceil(
+      std::min(state.usable_drive_count / 2.0, get_repack_buffer_bytes(state) / get_repack_read_bytes(state)));
+}
+
+ReclaimForecast forecast_reclaim(const ClusterState& state, const std::map<PoolId, PoolSpace>& spaces) {
+  ReclaimForecast forecast{.tasks = list_reclaim_tasks(state)};
+  find_obstacles(state, spaces, forecast.tasks);
+  for (const auto& [library_id, library] : state.libraries) forecast.library_urgencies[library_id] = 0;
+  const double cycle_s = state.model.cycle_s;
+  const double unused_share =
+      std::max(state.tuning.repack_share, 1 - state.user_drive_count / std::max(1, state.usable_drive_count));
+  const double expected_share = std::min(1.0, kUnusedDriveFactor * unused_share);
+  Backlog backlog;
+  for (size_t index = 0; index < forecast.tasks.size(); ++index) {
+    ReclaimTask& task = forecast.tasks[index];
+    const TapeState& tape = *task.tape;
+    const bool is_repack = needs_repack(tape) && tape.live_file_count > 0;
+    const double mounts_s = (is_repack ? kRepackCycles : kEraseCycles) * cycle_s;
+    if (!task.obstacle.empty()) {
+      task.finish_at_s = state.now_s + (is_repack ? get_repack_latency_s(state, tape) : mounts_s);
+      continue;
+    }
+    const double read_share = has_twin(forecast.tasks, index) ? 1.0 / state.settings.tape_copies : 1;
+    const double latency_s =
+        is_repack ? add_repack(state, spaces.at(tape.pool_id), tape, read_share, backlog) : mounts_s;
+    const double drive_s = backlog.drive_s[tape.library_id] += cycle_s / 2;  // The erase, which needs no locate.
+    const auto get_backlog_s = [&](double drive_share) {
+      return std::max({drive_s / (drive_share * state.count_usable_drives(tape.library_id)), backlog.buffer_s,
+                       backlog.tape_space_s[tape.pool_id] - mounts_s});
+    };
+    const double time_left_s = std::max(1e-3, get_time_left_s(state, task.deadline_at_s));
+    const double min_backlog_s = get_backlog_s(1);
+    task.own_urgency = std::min(kMaxUrgency, latency_s / time_left_s);
+    task.urgency = std::min(kMaxUrgency, (get_backlog_s(expected_share) + mounts_s) / time_left_s);
+    task.finish_at_s = state.now_s + std::max(latency_s, min_backlog_s + mounts_s);
+    double& library_urgency = forecast.library_urgencies[tape.library_id];
+    library_urgency = std::max(library_urgency, min_backlog_s / std::max(cycle_s, time_left_s - mounts_s));
+  }
+  propagate_urgencies(forecast.tasks);
+  return forecast;
+}
+
+}  // namespace fta::scheduler

@@ -1,0 +1,111 @@
+#include "scheduler/reclaim_guarantee.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+namespace fta::scheduler {
+namespace {
+
+constexpr int kDrivesPerRead = 2;           // One reads, and one writes what it has read.
+constexpr double kMaxWriteShare = 2.0 / 3;  // Of the guaranteed drives: the copies of a file can share one read.
+// A running read lowers its tape's urgency, and would lose its drive at once with the same threshold as a waiting one.
+constexpr double kCriticalMountedUrgency = 0.85;
+// Rewrites go before the reads that feed them. Between loaded_tape_factor and preemption_factor, so neither stops the
+// other.
+constexpr double kRewriteFactor = 1.45;
+
+}  // namespace
+
+ReclaimGuarantee::ReclaimGuarantee(const ClusterState& state, const ReclaimForecast& forecast) {
+  std::map<LibraryId, int> critical_counts;
+  for (const ReclaimTask& task : forecast.tasks) {
+    const TapeState& tape = *task.tape;
+    if (!task.obstacle.empty() || (!tape.is_repacking && !needs_erase(tape))) continue;
+    const bool is_critical = task.own_urgency >= (tape.has_mount() ? kCriticalMountedUrgency : 1);
+    deadlines_[tape.tape_id] = {task.deadline_at_s, is_critical};
+    if (is_critical) critical_counts[tape.library_id] += tape.is_repacking ? kDrivesPerRead : 1;
+    if (is_critical && tape.is_repacking) critical_pool_ids_.insert(tape.pool_id);
+  }
+  // The damaged files of a critical tape are read from another copy, in any library.
+  const int min_count = critical_pool_ids_.empty() ? 0 : 1;
+  const Tuning& tuning = state.tuning;
+  for (const auto& [library_id, library] : state.libraries) {
+    const double share = (forecast.library_urgencies.at(library_id) - tuning.guarantee_start_urgency) /
+                         (tuning.guarantee_full_urgency - tuning.guarantee_start_urgency);
+    const int share_count = std::clamp(share, 0.0, 1.0) * library.usable_drive_count;
+    const int drive_count =
+        std::min(library.usable_drive_count, std::max({share_count, critical_counts[library_id], min_count}));
+    if (drive_count > 0) drive_counts_[library_id] = drive_count;
+  }
+  if (!drive_counts_.empty()) buffer_fraction_ = size_buffer_fraction(state, forecast);
+}
+
+// The running reads count besides the guaranteed ones, because all of them take from the same space.
+double ReclaimGuarantee::size_buffer_fraction(const ClusterState& state, const ReclaimForecast& forecast) const {
+  double read_count = 0;
+  for (const auto& [library_id, drive_count] : drive_counts_)
+    read_count += std::ceil(1.0 * drive_count / kDrivesPerRead);
+  double live_bytes = 0;
+  int64_t max_file_bytes = 0;
+  for (const ReclaimTask& task : forecast.tasks) {
+    if (!task.tape->is_repacking) continue;
+    read_count += task.tape->has_mount();
+    live_bytes += task.tape->live_bytes;
+    max_file_bytes = std::max(max_file_bytes, task.tape->max_file_bytes);
+  }
+  const double byte_count = std::min(live_bytes, read_count * get_repack_read_bytes(state));
+  // A file is stored on one node, so each node also needs space for the largest.
+  const double fraction =
+      (byte_count + 1.0 * max_file_bytes * state.buffer.node_count) / std::max<int64_t>(1, state.buffer.capacity_bytes);
+  return std::min(state.tuning.repack_buffer_share, fraction);
+}
+
+void ReclaimGuarantee::promote_demands(const ClusterState& state, std::vector<Demand>& demands) const {
+  if (drive_counts_.empty()) return;
+  promote_reads_and_erases(state, demands);
+  std::map<PoolId, int> remaining_counts;
+  for (const auto& [pool_id, pool] : state.pools) remaining_counts[pool_id] = count_write_drives(state, pool_id);
+  for (Demand& demand : demands) {
+    if (demand.kind != MountKind::write || !demand.is_repack || demand.priority == 0) continue;
+    if (remaining_counts[demand.pool_id]-- > 0) demand.priority += kRewriteFactor * kGuaranteedPriority;
+  }
+}
+
+// The rewrites of a critical tape wait for the pool's whole queue, so that gets the drives to be written in a cycle.
+int ReclaimGuarantee::count_write_drives(const ClusterState& state, PoolId pool_id) const {
+  const PoolState& pool = state.pools.at(pool_id);
+  double write_count =
+      critical_pool_ids_.contains(pool_id) ? get_queued_rewrite_s(state, pool) / state.model.cycle_s : 0;
+  for (const auto& [library_id, drive_count] : drive_counts_) {
+    if (pool.library_ids.contains(library_id)) write_count += kMaxWriteShare * drive_count;
+  }
+  return std::ceil(std::min(write_count, kMaxWriteShare * state.count_usable_drives(pool)));
+}
+
+void ReclaimGuarantee::promote_reads_and_erases(const ClusterState& state, std::vector<Demand>& demands) const {
+  std::vector<std::pair<std::tuple<bool, double, bool, double>, Demand*>> candidates;
+  for (Demand& demand : demands) {
+    // A user's read counts too: the rewrite of a file that a user has requested waits for that user's job.
+    const bool is_reclaim_read = demand.kind == MountKind::read && (demand.is_repack || demand.tape->is_repacking);
+    if (!is_reclaim_read && demand.kind != MountKind::erase) continue;
+    // A read from another copy serves an unknown deadline, which counts as the earliest.
+    const auto entry = deadlines_.find(demand.tape->tape_id);
+    const Deadline deadline = entry == deadlines_.end() ? Deadline{} : entry->second;
+    candidates.push_back({{!deadline.is_critical, deadline.at_s, !demand.is_running, -demand.remaining_s}, &demand});
+  }
+  std::ranges::sort(candidates);
+  std::map<LibraryId, int> remaining_counts = drive_counts_;
+  int remaining_read_count = get_max_repack_read_count(state);
+  std::unordered_set<const TapeState*> promoted_tapes;
+  for (const auto& [order, demand] : candidates) {
+    const bool is_read = demand->kind == MountKind::read;
+    int& remaining_count = remaining_counts[demand->tape->library_id];
+    if (remaining_count <= 0 || (is_read && remaining_read_count <= 0)) continue;
+    if (!promoted_tapes.insert(demand->tape).second) continue;
+    remaining_read_count -= is_read;
+    remaining_count -= is_read ? kDrivesPerRead : 1;
+    demand->priority = kGuaranteedPriority + candidates.size() - promoted_tapes.size();
+  }
+}
+
+}  // namespace fta::scheduler
