@@ -197,6 +197,9 @@ def test_copy_within_the_archive_never_loses_the_destination(cluster):
         result = run_client(cluster, "rclone", "copyto", "--ignore-times", ":webdav:/source", ":webdav:/destination",
                             check=False)
         assert cluster.read_file("/destination") == old_content and result.returncode != 0
+    run_client(cluster, "rclone", "copyto", "--ignore-times", "--disable", "copy", ":webdav:/source",
+               ":webdav:/destination")
+    assert cluster.read_file("/destination") == b"content"
     url = cluster.endpoints[0]
     assert "3rd push" in run_client(cluster, "gfal-copy", "-v", "--copy-mode", "push", url + "/source",
                                     url + "/copy").stdout
