@@ -1,5 +1,7 @@
 #include "common/task_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -7,6 +9,11 @@
 #include "common/clock.h"
 
 namespace fta {
+
+TaskPool::TaskPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {
+  const std::lock_guard lock(mutex_);
+  start_thread();
+}
 
 void TaskPool::schedule_task(double due_s, std::function<void()> task) {
   const std::lock_guard lock(mutex_);
@@ -27,7 +34,15 @@ void TaskPool::stop() {
 void TaskPool::wake_thread() {
   timer_thread_id_ = {};
   if (idle_count_ > 0 || threads_.size() == max_thread_count_) return changed_.notify_one();
-  ++idle_count_;
+  try {
+    start_thread();
+  } catch (const std::system_error& error) {
+    spdlog::warn("a task waits for one of {} threads, because no other can start: {}", threads_.size(), error.what());
+  }
+}
+
+// The caller holds mutex_.
+void TaskPool::start_thread() {
   threads_.emplace_back([this] {
     for (std::unique_lock lock(mutex_); std::function<void()> task = take_due_task(lock); ++idle_count_) {
       lock.unlock();
@@ -35,6 +50,7 @@ void TaskPool::wake_thread() {
       lock.lock();
     }
   });
+  ++idle_count_;
 }
 
 std::function<void()> TaskPool::take_due_task(std::unique_lock<std::mutex>& lock) {

@@ -10,10 +10,12 @@
 namespace fta {
 
 // Runs tasks at given times, on threads that start on demand and are reused. A task that is due waits only while
-// `max_thread_count` others are running. Thread-safe.
+// `max_thread_count` others are running, or while the system refuses another thread. So a task must not wait for a
+// later one. Thread-safe.
 class TaskPool {
  public:
-  explicit TaskPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  // Starts the first thread, so that every task runs even if no other can start. Throws std::system_error otherwise.
+  explicit TaskPool(size_t max_thread_count);
   ~TaskPool() { stop(); }
 
   // `due_s` is on the clock of get_monotonic_s. Tasks with equal times start in the order of the calls.
@@ -25,6 +27,7 @@ class TaskPool {
 
  private:
   void wake_thread();
+  void start_thread();
   std::function<void()> take_due_task(std::unique_lock<std::mutex>& lock);
 
   const size_t max_thread_count_;

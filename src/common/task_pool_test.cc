@@ -1,8 +1,10 @@
 #include "common/task_pool.h"
 
 #include <gmock/gmock.h>
+#include <pthread.h>
 
 #include <barrier>
+#include <future>
 #include <latch>
 
 #include "common/clock.h"
@@ -39,6 +41,36 @@ TEST(TaskPool, RunsAsManyTasksAtOnceAsItHasThreads) {
     for (int index = 0; index < kThreadCount; ++index) pool.start_task([&] { all_running.arrive_and_wait(); });
     all_running.arrive_and_wait();  // Hangs if a due task has no thread.
   }
+}
+
+// Makes the start of each new thread fail while it exists, with a default stack that exceeds the address space.
+class ThreadStartFailure {
+ public:
+  ThreadStartFailure() {
+    pthread_getattr_default_np(&original_attributes_);
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, size_t{1} << 60);
+    pthread_setattr_default_np(&attributes);
+    EXPECT_THROW(std::jthread([] {}).join(), std::system_error);
+  }
+  ~ThreadStartFailure() { pthread_setattr_default_np(&original_attributes_); }
+
+ private:
+  pthread_attr_t original_attributes_{};
+};
+
+TEST(TaskPool, RunsTasksWhileNoThreadCanStartAndGrowsAfterwards) {
+  std::promise<void> queued_task_ran;
+  std::barrier all_running(4);
+  TaskPool pool(3);
+  {
+    const ThreadStartFailure failure;
+    pool.start_task([&] { pool.start_task([&] { queued_task_ran.set_value(); }); });
+    queued_task_ran.get_future().wait();
+  }
+  for (int index = 0; index < 3; ++index) pool.start_task([&] { all_running.arrive_and_wait(); });
+  all_running.arrive_and_wait();  // Hangs if the pool counts a thread that did not start.
 }
 
 }  // namespace

@@ -16,11 +16,6 @@ class CleanupQueue {
   static constexpr size_t kMaxTaskCount = 100'000;
   using Task = std::function<Status()>;
 
-  // Starts the thread now, so that add_task works also when the process has reached its thread limit.
-  CleanupQueue() {
-    pool_.start_task([] {});
-  }
-
   // Runs `task` on the queue's thread, and again after each retryable error. Blocks while the queue is full. Tasks that
   // remain at destruction are dropped.
   void add_task(Task task);

@@ -137,7 +137,10 @@ class ReadSession {
   // space_timeout_s, the mount skips files of that class and size.
   void handle_refusal(const Error& error) {
     const RecallJob job = reserved_.front().get_job();
-    for (; !reserved_.empty(); reserved_.pop_back()) queued_.push_front(reserved_.back().get_job());
+    // In the order of their start, because a later delivery can be waiting for the thread of an earlier one.
+    for (int64_t index = 0; !reserved_.empty(); reserved_.pop_front()) {
+      queued_.insert(queued_.begin() + index++, reserved_.front().get_job());
+    }
     if (!refused_since_s_) refused_since_s_ = get_monotonic_s();
     if (get_monotonic_s() - *refused_since_s_ < mount_.limits.space_timeout_s) {
       sleep_for(mount_.limits.poll_interval_s, mount_.stop);
