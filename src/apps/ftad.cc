@@ -13,6 +13,7 @@
 #include "gateway/gateway.h"
 #include "node/logging.h"
 #include "node/node.h"
+#include "node/watchdog.h"
 #include "scheduler/scheduler.h"
 #include "tape/tape_server.h"
 
@@ -75,6 +76,7 @@ Status run_node(const std::string& config_file, const std::string& node_name) {
   }
   set_fault_directory(std::filesystem::path(node_config->data_directory) / "faults");
   const std::jthread disk_monitor = FTA_TRY(disk::attach_disk(config_file, config, *node_config));
+  const std::jthread watchdog = node::start_watchdog(config.settings, node_name);
   const auto node = FTA_TRY(node::Node::join(config, *node_config));
   return run_role(*node);
 }

@@ -8,6 +8,7 @@
 #include "buffer/replica_file.h"
 #include "common/clock.h"
 #include "common/fault_point.h"
+#include "common/progress.h"
 #include "node/addressing.h"
 
 namespace fta::buffer {
@@ -187,6 +188,7 @@ void Peers::mark_unreachable(const std::string& url, const Error& error) {
 }
 
 void Peers::probe_nodes() {
+  const ProgressWatch watch("the probe of the peers");
   FTA_FAULT_POINT("peers.before_probe");
   std::set<std::string> unresponsive_urls;
   for (auto& [url, probe] : probes_) {

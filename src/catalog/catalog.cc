@@ -5,6 +5,7 @@
 
 #include "catalog/transport.h"
 #include "common/clock.h"
+#include "common/progress.h"
 
 namespace fta::catalog {
 namespace {
@@ -139,6 +140,8 @@ Result<json::value> Catalog::call_function(const std::string& function, Lane lan
   Result<json::value> response = lane == Lane::batched
                                      ? implementation_->execute_batched(function, std::move(request), deadline_s)
                                      : implementation_->execute_one(function, lane, request, deadline_s);
+  report_progress();
+  if (!response && response.error().code == ErrorCode::unavailable) report_outage();
   // To callers, `corrupt` describes a replica or a tape. This call can succeed once another member is the primary.
   if (!response && response.error().code == ErrorCode::corrupt) {
     return make_error(ErrorCode::unavailable, "the catalog is damaged: {}", response.error().message);

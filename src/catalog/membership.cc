@@ -9,6 +9,7 @@
 #include "catalog/retry.h"
 #include "common/clock.h"
 #include "common/fault_point.h"
+#include "common/progress.h"
 #include "common/random.h"
 
 namespace fta::catalog {
@@ -89,6 +90,7 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
     // Random, or the nodes that started together would all read the list at the same moments.
     std::random_device random;
     if (!sleep_for(std::uniform_real_distribution(0.5, 1.5)(random) * list_interval_s, stop)) return;
+    const ProgressWatch watch("the refresh of the node list");
     FTA_FAULT_POINT("membership.before_refresh");
     if (const Status status = membership->refresh_nodes(wait_s); !status)
       spdlog::warn("keeping the old node list: {}", status.error().message);
@@ -108,6 +110,7 @@ Membership::~Membership() {
 }
 
 void Membership::send_heartbeat() {
+  const ProgressWatch watch("the heartbeat");  // The reporter takes the locks that the role's work depends on.
   const std::lock_guard send_lock(send_mutex_);
   SendHeartbeat heartbeat{.incarnation = get_incarnation()};
   {

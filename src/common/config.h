@@ -33,10 +33,11 @@ struct CatalogSettings {
   double catalog_wait_s = 30;   // How long a request waits for a catalog failover.
   double heartbeat_interval_s = 0.5;
   double lease_timeout_s = 3;
+  double stall_timeout_s = 60;        // See node/watchdog.h.
   bool backup_is_synchronous = true;  // With backup nodes, a catalog call returns once one has its WAL.
   double backup_interval_s = 86'400;  // Between base backups.
   FTA_FIELDS(CatalogSettings, backup_is_synchronous, backup_interval_s, catalog_connections, catalog_wait_s,
-             heartbeat_interval_s, lease_timeout_s)
+             heartbeat_interval_s, lease_timeout_s, stall_timeout_s)
 };
 
 struct CatalogMemberSettings {
@@ -153,9 +154,11 @@ struct NodeConfig {
   int port = 0;                // HTTP, or PostgreSQL for a catalog member.
   std::string failure_domain;
   std::string data_directory;
-  std::string library;  // Tape servers only.
-  int drive_count = 0;  // Tape servers only. The drives are named NODE-drive-INDEX.
-  FTA_FIELDS(NodeConfig, name, role, host, listen_address, port, failure_domain, data_directory, library, drive_count)
+  std::string library;       // Tape servers only.
+  int drive_count = 0;       // Tape servers only. The drives are named NODE-drive-INDEX.
+  bool is_implicit = false;  // A backup node that the inventory does not list.
+  FTA_FIELDS(NodeConfig, name, role, host, listen_address, port, failure_domain, data_directory, library, drive_count,
+             is_implicit)
 };
 
 struct ClusterConfig {

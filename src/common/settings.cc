@@ -104,14 +104,20 @@ Status apply_assignment(Settings& settings, std::string_view assignment) {
 
 Status validate_settings(const Settings& settings) {
   const auto values = list_settings(settings);
-  const std::map<std::string, double> minimums = {
-      {"buffer_capacity_bytes", 1},       {"tape_capacity_bytes", 1},
-      {"drive_rate_bytes_per_s", 1},      {"tape_copies", 1},
-      {"catalog_connections", 1},         {"max_connections", 1},
-      {"catalog_wait_s", 0.01},           {"idle_timeout_s", 0.01},
-      {"heartbeat_interval_s", 0.01},     {"lease_timeout_s", 2 * settings.heartbeat_interval_s},
-      {"catalog_leader_ttl_s", 5},        {"catalog_shared_buffers_bytes", 16 << 20},
-      {"catalog_max_wal_bytes", 64 << 20}};
+  const std::map<std::string, double> minimums = {{"buffer_capacity_bytes", 1},
+                                                  {"tape_capacity_bytes", 1},
+                                                  {"drive_rate_bytes_per_s", 1},
+                                                  {"tape_copies", 1},
+                                                  {"catalog_connections", 1},
+                                                  {"max_connections", 1},
+                                                  {"catalog_wait_s", 0.01},
+                                                  {"idle_timeout_s", 0.01},
+                                                  {"heartbeat_interval_s", 0.01},
+                                                  {"lease_timeout_s", 2 * settings.heartbeat_interval_s},
+                                                  {"catalog_leader_ttl_s", 5},
+                                                  {"catalog_shared_buffers_bytes", 16 << 20},
+                                                  {"catalog_max_wal_bytes", 64 << 20},
+                                                  {"stall_timeout_s", 2}};
   for (const auto& [key, minimum] : minimums) {
     const auto value = values.at(key).to_number<double>();
     if (value < minimum) {

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "common/clock.h"
+#include "common/progress.h"
 #include "http/exchange.h"
 
 namespace fta::http {
@@ -40,6 +41,7 @@ class ThreadedServer final : public Server {
     listener_->set_stop_token(stop);
     while (!stop.stop_requested()) {
       auto socket = listener_->accept();
+      const ProgressWatch watch("the accept loop");
       if (socket) {
         start_connection_thread(std::move(*socket), stop);
       } else if (socket.error().code == ErrorCode::unavailable) {

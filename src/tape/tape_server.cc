@@ -6,6 +6,7 @@
 
 #include "catalog/retry.h"
 #include "common/api.h"
+#include "common/progress.h"
 #include "node/audit_route.h"
 #include "node/poll_interval.h"
 #include "tape/drive_worker.h"
@@ -61,6 +62,7 @@ class RunningTapeServer final : public TapeServer {
       sync_requested_.wait_for(lock, stop, Seconds(interval_s - kMinSyncIntervalS), [&] { return is_sync_requested_; });
       is_sync_requested_ = false;
     }
+    const ProgressWatch watch("the synchronization of the drives");
     catalog::SyncDrives request{.incarnation = context_.membership.get_incarnation()};
     for (const auto& [drive_id, worker] : workers_) {
       const catalog::DriveStatus status = worker.get_drive().get_status();
