@@ -11,6 +11,9 @@
 namespace fta::cluster {
 namespace {
 
+constexpr int kDefaultBackupNodeCount = 2;
+constexpr size_t kMaxNameLength = 48;
+
 struct InventoryNode {
   std::optional<Role> role;
   std::string name;
@@ -104,11 +107,12 @@ Status read_toml_file(const std::filesystem::path& path, Target& target) {
 
 // Names become parts of file names, etcd's member list and PostgreSQL's slot names.
 Status check_name(std::string_view kind, const std::string& name) {
-  if (!name.empty() && name.size() <= 48 && std::isalnum(static_cast<unsigned char>(name[0])) != 0 &&
+  if (!name.empty() && name.size() <= kMaxNameLength && std::isalnum(static_cast<unsigned char>(name[0])) != 0 &&
       name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == std::string::npos) {
     return {};
   }
-  return make_error(ErrorCode::invalid_argument, "{} name \"{}\" must be 1 to 48 of a-z, 0-9, '.' and '-'", kind, name);
+  return make_error(ErrorCode::invalid_argument, "{} name \"{}\" must be 1 to {} of a-z, 0-9, '.' and '-'", kind, name,
+                    kMaxNameLength);
 }
 
 std::string get_value_or(const std::string& value, const std::string& fallback) {
@@ -138,7 +142,19 @@ Result<NodeConfig> make_node(const InventoryHost& host, const InventoryNode& ent
   return node;
 }
 
-Status add_host(InventoryHost& host, ClusterConfig& config) {
+// Returns the first port from `port` on at which `entry` overlaps no port that the inventory gives to a node of `host`.
+int skip_explicit_ports(const InventoryHost& host, const InventoryNode& entry, int port) {
+  const auto count_node_ports = [](const InventoryNode& node) { return node.role ? get_port_count(*node.role) : 0; };
+  const auto overlaps = [&](const InventoryNode& other) {
+    return other.port != 0 && other.port < int64_t{port} + count_node_ports(entry) &&
+           port < int64_t{other.port} + count_node_ports(other);
+  };
+  while (entry.port == 0 && std::ranges::any_of(host.nodes, overlaps)) ++port;
+  return port;
+}
+
+Status add_host(InventoryHost& host, HostPlan& plan) {
+  ClusterConfig& config = plan.config;
   FTA_TRY(check_name("host", host.name));
   host.address = get_value_or(host.address, host.name);
   host.failure_domain = get_value_or(host.failure_domain, host.name);
@@ -146,16 +162,59 @@ Status add_host(InventoryHost& host, ClusterConfig& config) {
     library.name = get_value_or(library.name, host.name + "-library");
     FTA_TRY(check_name("library", library.name));
     if (library.tapes < 1) return make_error(ErrorCode::invalid_argument, "library {} has no tapes", library.name);
+    if (library.pool.empty()) plan.positional_library_names.insert(library.name);
     config.libraries.push_back({library.name,
                                 std::filesystem::path(host.directory) / get_value_or(library.directory, library.name),
                                 host.failure_domain, library.pool, library.tapes});
   }
   int default_port = host.first_port;
   for (const InventoryNode& entry : host.nodes) {
+    default_port = skip_explicit_ports(host, entry, default_port);
     config.nodes.push_back(FTA_TRY(make_node(host, entry, default_port)));
+    if (entry.port == 0) plan.positional_node_names.insert(config.nodes.back().name);
     default_port += get_port_count(config.nodes.back().role);
   }
   return {};
+}
+
+bool has_backup_node(const InventoryHost& host) {
+  return std::ranges::count(host.nodes, Role::backup, &InventoryNode::role) > 0;
+}
+
+// Adds up to backup_nodes nodes in different failure domains, first in those without a catalog member.
+Status add_implicit_backup_nodes(std::vector<InventoryHost> hosts, const std::string& host_name, HostPlan& plan) {
+  constexpr std::string_view kSuffix = "-backup";
+  const std::vector<NodeConfig> members = select_nodes(plan.config.nodes, Role::catalog);
+  std::ranges::stable_sort(hosts, {}, [&](const InventoryHost& host) {
+    return std::ranges::count(members, host.failure_domain, &NodeConfig::failure_domain);
+  });
+  std::set<std::string> domains;
+  for (const InventoryHost& host : hosts) {
+    if (std::ssize(domains) >= plan.config.settings.backup_nodes) break;
+    if (!domains.insert(host.failure_domain).second) continue;
+    // A backup node does not listen, so it can have any port that no other node has at this address.
+    int port = host.first_port;
+    const auto has_port = [&](const NodeConfig& node) {
+      return node.host == host.address && node.port <= port && port < node.port + get_port_count(node.role);
+    };
+    while (std::ranges::any_of(plan.config.nodes, has_port)) ++port;
+    const std::string name = host.name.substr(0, kMaxNameLength - kSuffix.size()).append(kSuffix);
+    plan.config.nodes.emplace_back(FTA_TRY(make_node(host, {Role::backup, name}, port))).is_implicit = true;
+    if (host.name == host_name) plan.node_names.push_back(name);
+  }
+  return {};
+}
+
+// Returns the previous entries whose `field` has shifted. While the names keep their order, a change is deliberate.
+template <class Entry, class Field>
+std::vector<Entry> find_shifted_entries(std::vector<Entry> previous, const std::vector<Entry>& next,
+                                        const std::set<std::string>& positional_names, Field Entry::*field) {
+  if (std::ranges::equal(previous, next, {}, &Entry::name, &Entry::name)) return {};
+  std::erase_if(previous, [&](const Entry& entry) {
+    return !positional_names.contains(entry.name) ||
+           (*std::ranges::find(next, entry.name, &Entry::name)).*field == entry.*field;
+  });
+  return previous;
 }
 
 }  // namespace
@@ -167,13 +226,23 @@ Status apply_settings_file(Settings& settings, const std::filesystem::path& path
 Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::string& host_name) {
   Inventory inventory;
   FTA_TRY(read_toml_file(path, inventory));
+  const bool has_implicit_backups =
+      inventory.hosts.size() > 1 && std::ranges::none_of(inventory.hosts, has_backup_node);
+  if (has_implicit_backups) {
+    // The file is read again over different defaults. Synchronous nodes would stop an existing cluster's commits until
+    // their machines had restarted and taken a base backup.
+    inventory = {};
+    inventory.settings.backup_nodes = kDefaultBackupNodeCount;
+    inventory.settings.backup_is_synchronous = false;
+    FTA_TRY(read_toml_file(path, inventory));
+  }
   const std::filesystem::path base_directory = std::filesystem::absolute(path).parent_path();
   HostPlan plan{
       .config = {.secrets_directory = base_directory / inventory.secrets_directory, .settings = inventory.settings}};
   for (InventoryHost& host : inventory.hosts) {
     host.directory = base_directory / get_value_or(host.directory, inventory.directory);
     const size_t first_index = plan.config.nodes.size();
-    FTA_TRY(add_host(host, plan.config));
+    FTA_TRY(add_host(host, plan));
     if (host.name != host_name) continue;
     plan.directory = host.directory;
     for (const NodeConfig& node : std::span(plan.config.nodes).subspan(first_index)) {
@@ -183,7 +252,23 @@ Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::st
   if (plan.directory.empty()) {
     return make_error(ErrorCode::invalid_argument, "{} has no host named \"{}\"", path.string(), host_name);
   }
+  if (has_implicit_backups) FTA_TRY(add_implicit_backup_nodes(inventory.hosts, host_name, plan));
   return plan;
+}
+
+Status check_positional_defaults(const HostPlan& plan, const ClusterConfig& previous) {
+  std::string keys;
+  for (const NodeConfig& node :
+       find_shifted_entries(previous.nodes, plan.config.nodes, plan.positional_node_names, &NodeConfig::port)) {
+    if (node.role != Role::backup) keys += fmt::format("\n  node {}: port = {}", node.name, node.port);
+  }
+  for (const LibraryConfig& library : find_shifted_entries(previous.libraries, plan.config.libraries,
+                                                           plan.positional_library_names, &LibraryConfig::pool)) {
+    keys += fmt::format("\n  library {}: pool = {}", library.name, format_json(library.pool));
+  }
+  if (keys.empty()) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "the inventory's new order would shift ports or pools. Add these keys on every machine:{}", keys);
 }
 
 }  // namespace fta::cluster
