@@ -27,21 +27,24 @@ Result<bool> has_entry(client::Client& client, std::string_view path) {
   return tl::unexpected(entry.error());
 }
 
-Status check_padded_paths(client::Client& client, const std::vector<std::string>& paths, std::string_view list_name) {
+Status check_padded_paths(client::Client& client, const std::vector<std::string>& paths, std::string_view list_name,
+                          const BadLineHandler& on_bad_line) {
   return run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
     const std::string& path = paths[index];
     const std::string_view trimmed = trim_padding(path);
     if (trimmed == path || FTA_TRY(has_entry(client, path)) || !FTA_TRY(has_entry(client, trimmed))) return {};
-    return make_error(
-        ErrorCode::invalid_argument,
-        R"({}: "{}" does not exist, but "{}" does; if that is meant, remove the trailing "{}" from the lines)",
-        list_name, path, trimmed, path.substr(trimmed.size()));
+    return on_bad_line(
+        {ErrorCode::invalid_argument,
+         fmt::format(
+             R"({}: "{}" does not exist, but "{}" does; if that is meant, remove the trailing "{}" from the lines)",
+             list_name, path, trimmed, path.substr(trimmed.size()))});
   });
 }
 
 }  // namespace
 
-Result<std::vector<std::string>> parse_path_list(std::string_view text, std::string_view list_name) {
+Result<std::vector<std::string>> parse_path_list(std::string_view text, std::string_view list_name,
+                                                 const BadLineHandler& on_bad_line) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   std::vector<std::string> paths;
   for (int64_t line_number = 1; !text.empty(); ++line_number) {
@@ -51,18 +54,19 @@ Result<std::vector<std::string>> parse_path_list(std::string_view text, std::str
     if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
     line.remove_prefix(std::min(line.find_first_not_of(" \t"), line.size()));
     if (line.empty() || line.starts_with('#')) continue;
-    auto path = normalize_path(line);
-    if (!path) {
-      return make_error(ErrorCode::invalid_argument,
-                        "{}, line {}: {}; expected one absolute path on each line, in UTF-8", list_name, line_number,
-                        path.error().message);
+    if (auto path = normalize_path(line)) {
+      paths.push_back(std::move(*path));
+    } else {
+      FTA_TRY(on_bad_line({ErrorCode::invalid_argument,
+                           fmt::format("{}, line {}: {}; expected one absolute path on each line, in UTF-8", list_name,
+                                       line_number, path.error().message)}));
     }
-    paths.push_back(std::move(*path));
   }
   return paths;
 }
 
-Result<std::vector<std::string>> read_path_list(client::Client& client, const std::string& list_file) {
+Result<std::vector<std::string>> read_path_list(client::Client& client, const std::string& list_file,
+                                                const BadLineHandler& on_bad_line) {
   if (list_file.empty()) return {};
   // A stream, because the list can be a pipe.
   std::ifstream stream(list_file == "-" ? "/dev/stdin" : list_file, std::ios::binary);
@@ -71,10 +75,10 @@ Result<std::vector<std::string>> read_path_list(client::Client& client, const st
     text.append(block.data(), stream.gcount());
   }
   if (!stream.eof()) return mark_as_local<std::vector<std::string>>(make_system_error("read", list_file));
-  auto paths = FTA_TRY(parse_path_list(text, list_file));
+  auto paths = FTA_TRY(parse_path_list(text, list_file, on_bad_line));
   if (paths.empty()) fmt::print(stderr, "fta: the list {} contains no path\n", list_file);
   sort_and_deduplicate(paths);
-  FTA_TRY(check_padded_paths(client, paths, list_file));
+  FTA_TRY(check_padded_paths(client, paths, list_file, on_bad_line));
   return paths;
 }
 

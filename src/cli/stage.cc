@@ -11,10 +11,18 @@ namespace {
 using catalog::StageState;
 
 // Directories among the arguments are expanded. Listed paths are not looked up, because a list can have millions.
-// Reports each argument that cannot be listed, and sets `outcome` to their failure.
+// Reports each bad line and each argument that cannot be listed, and sets `outcome` to their failure.
 Result<std::vector<std::string>> select_files(client::Client& client, const PathSelection& selection, Status& outcome) {
-  std::vector<std::string> paths = FTA_TRY(read_path_list(client, selection.list_file));
-  Progress progress(std::ssize(selection.paths), 0, "path");
+  std::mutex mutex;
+  std::vector<Error> line_errors;
+  const auto record_bad_line = [&](const Error& error) -> Status {
+    const std::lock_guard lock(mutex);
+    line_errors.push_back(error);
+    return {};
+  };
+  std::vector<std::string> paths = FTA_TRY(read_path_list(client, selection.list_file, record_bad_line));
+  Progress progress(std::ssize(paths) + std::ssize(line_errors) + std::ssize(selection.paths), 0, "path");
+  for (const Error& error : line_errors) progress.add_failure(selection.list_file, error);
   for (const std::string& root : selection.paths) {
     auto tree =
         client.get_entry(root).and_then([&](const catalog::Entry& entry) { return list_tree(client, root, entry); });
