@@ -23,10 +23,12 @@ void remove_nested_paths(std::vector<std::string>& paths) {
 }
 
 // Calls `visit` for the entry at each path that the archive and the options allow to delete, and reports the others.
-Status visit_entries(const Session& session, const std::vector<std::string>& paths, const RemoveOptions& options,
-                     Progress& progress,
-                     const std::function<Status(const std::string&, const catalog::Entry&)>& visit) {
-  return run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
+// Returns the number of missing paths that it ignored.
+Result<int64_t> visit_entries(const Session& session, const std::vector<std::string>& paths,
+                              const RemoveOptions& options, Progress& progress,
+                              const std::function<Status(const std::string&, const catalog::Entry&)>& visit) {
+  std::atomic<int64_t> ignored_count = 0;
+  FTA_TRY(run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
     const std::string& path = paths[index];
     const auto checked = session.client.call<catalog::Entry>(kCheckDeleteTarget, catalog::CheckDelete{path});
     Status status = checked.and_then([&](const catalog::Entry& entry) -> Status {
@@ -35,12 +37,20 @@ Status visit_entries(const Session& session, const std::vector<std::string>& pat
     });
     if (status || status.error().is_retryable()) return status;
     const bool is_missing = status.error().code == ErrorCode::not_found;
-    if (!is_missing || !options.ignores_missing) {
+    if (is_missing && options.ignores_missing) {
+      ++ignored_count;
+    } else {
       progress.add_failure(
           path, is_missing ? Error{ErrorCode::not_found, fmt::format("\"{}\" does not exist", path)} : status.error());
     }
     return {};
-  });
+  }));
+  return ignored_count.load();
+}
+
+// A list with a second column, or in another Unicode form, differs from a repeated one only by this count.
+void print_ignored_count(int64_t ignored_count) {
+  if (ignored_count > 0) fmt::print(stderr, "fta: ignored {}\n", format_count(ignored_count, "missing path"));
 }
 
 // Returns the totals of the paths that can be deleted, and sets `outcome` to the failure of the others.
@@ -49,7 +59,7 @@ Result<Usage> measure_paths(const Session& session, const std::vector<std::strin
   std::atomic<int64_t> file_count = 0;
   std::atomic<int64_t> size = 0;
   Progress progress(std::ssize(paths), 0);
-  FTA_TRY(visit_entries(
+  const int64_t ignored_count = FTA_TRY(visit_entries(
       session, paths, options, progress, [&](const std::string& path, const catalog::Entry& entry) -> Status {
         const Usage usage =
             entry.is_directory ? FTA_TRY(measure_tree(session.client, path, 0))[path] : Usage{1, entry.size};
@@ -59,6 +69,7 @@ Result<Usage> measure_paths(const Session& session, const std::vector<std::strin
         return {};
       }));
   outcome = progress.report_outcome();
+  print_ignored_count(ignored_count);
   return Usage{file_count, size};
 }
 
@@ -97,6 +108,7 @@ Status remove_entries(const Session& session, const RemoveOptions& options) {
 
   Progress progress(std::ssize(paths), 0);
   int64_t file_count = 0;
+  int64_t ignored_count = 0;
   std::atomic<int64_t> directory_count = 0;
   for (const auto part : client::split_paths(paths)) {
     const DeleteOutcome outcome = FTA_TRY(session.client.delete_files(part).map_error([&](Error error) {
@@ -107,17 +119,20 @@ Status remove_entries(const Session& session, const RemoveOptions& options) {
     for (const auto& [path, code, message] : outcome.failed) progress.add_failure(path, {code, message});
     const std::vector<std::string> remaining_paths =
         options.ignores_missing ? FTA_TRY(session.client.select_directories(outcome.not_found)) : outcome.not_found;
-    FTA_TRY(visit_entries(session, remaining_paths, options, progress,
-                          [&](const std::string& path, const catalog::Entry& entry) -> Status {
-                            if (!entry.is_directory)
-                              return make_error(ErrorCode::not_found, "{} was created after the delete", path);
-                            FTA_TRY(session.client.delete_entry(path, true));
-                            ++directory_count;
-                            return {};
-                          }));
+    ignored_count += std::ssize(outcome.not_found) - std::ssize(remaining_paths);
+    ignored_count +=
+        FTA_TRY(visit_entries(session, remaining_paths, options, progress,
+                              [&](const std::string& path, const catalog::Entry& entry) -> Status {
+                                if (!entry.is_directory)
+                                  return make_error(ErrorCode::not_found, "{} was created after the delete", path);
+                                FTA_TRY(session.client.delete_entry(path, true));
+                                ++directory_count;
+                                return {};
+                              }));
     progress.add_files(std::ssize(part));
   }
   Status outcome = progress.report_outcome();
+  print_ignored_count(ignored_count);
   if (!outcome && file_count + directory_count == 0) return make_error(outcome.error().code, "nothing was deleted");
   const std::string files = format_count(file_count, "file");
   const std::string directories = format_count(directory_count, "directory");

@@ -2,11 +2,12 @@
 
 import concurrent.futures
 import os
+import struct
 
 import pytest
 
 from harness import check_problem, run_fta, wait_until
-from page_damage import evict_shared_buffers, load_member, write_checkpoint
+from page_damage import LINE_POINTER_BYTES, PAGE_HEADER, evict_shared_buffers, load_member, write_checkpoint
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 
@@ -31,6 +32,14 @@ def find_second_page(cluster):
     names = [name for name, in member.query(f"SELECT name FROM entries WHERE {condition}")]
     write_checkpoint(member, member)
     return member, page, names
+
+
+def read_last_transaction_id(page):
+    """Returns xmin of the page's last row. A query would set its hint bits."""
+    content = page.read()
+    lower, _, _ = PAGE_HEADER.unpack_from(content)
+    line_pointer, = struct.unpack_from("<H", content, lower - LINE_POINTER_BYTES)
+    return struct.unpack_from("<I", content, line_pointer & 0x7fff)[0]
 
 
 def has_name_alarm(cluster):
@@ -74,6 +83,21 @@ def test_stale_page_of_entries_erases_no_moved_file(cluster):
     cluster.check_audit()
 
 
+def test_cleared_commit_bit_of_a_move_erases_no_file(cluster):
+    cluster.write_file("/incoming/file", b"")  # No job reads the name of an empty file.
+    member = load_member(cluster.directory, cluster.get_node_names("catalog")[0])
+    page, = member.list_table_pages("entries")
+    assert move_entry(cluster, "/incoming/file", "/kept").status_code == 201
+    wait_until(lambda: not member.query("SELECT 1 FROM entry_links WHERE needs_rewrite"))
+    cluster.down()
+    member.locate_commit_bit(read_last_transaction_id(page)).clear()
+    cluster.up()
+    cluster.run_fta("rm", "-r", "/incoming")
+    wait_until(lambda: cluster.run_fta_json("status")["reclaim"]["pending_purges"] == 0)
+    assert cluster.read_file("/kept") == b""
+    cluster.check_audit()
+
+
 def test_file_stays_readable_after_nested_moves(shared_cluster, directory):
     levels = "/d" * 40
     shared_cluster.write_file(f"{directory}/a/file", b"content")
@@ -95,7 +119,10 @@ def test_padded_list_line_is_an_error(shared_cluster, directory, command, paddin
 def test_listed_name_can_end_in_a_space(shared_cluster, directory):
     for name in ("a", "a "):
         shared_cluster.write_file(f"{directory}/{name}", b"content")
-    shared_cluster.run_fta("rm", "--ignore-missing", "--from-file", "-", input=f"{directory}/a \n{directory}/absent \n")
+    for flags in (["-n"], []):
+        result = shared_cluster.run_fta("rm", *flags, "--ignore-missing", "--from-file", "-",
+                                        input=f"{directory}/a \n{directory}/absent \n")
+        assert "ignored 1 missing path" in result.stderr
     assert [entry["name"] for entry in shared_cluster.run_fta_json("ls", directory)] == ["a"]
 
 

@@ -108,7 +108,7 @@ DECLARE
   stored request_outcomes;
 BEGIN
   PERFORM pg_advisory_xact_lock(uuid_hash_extended(key, 0));
-  SELECT * INTO stored FROM request_outcomes WHERE request_key = key;
+  SELECT * INTO stored FROM request_outcomes WHERE has_key(request_key, key);
   IF stored.fingerprint <> md5(fingerprint)::uuid THEN
     RETURN make_error('invalid_argument', 'this Idempotency-Key was already used for a different request');
   END IF;
