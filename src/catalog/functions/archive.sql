@@ -1,6 +1,6 @@
 -- The operations of tape_operations.h that a write mount uses.
 
--- The path for a segment's header, or null if the file is deleted. Moving a directory can take the paths below it beyond
+-- The path for a segment's header, or null if the file is deleted. A move under schema version 1 could take it beyond
 -- the limits of common/path.h, for which the largest file leaves no space on a tape.
 CREATE FUNCTION select_header_path(id bigint) RETURNS TABLE (header_path text) LANGUAGE sql STABLE
 BEGIN ATOMIC
