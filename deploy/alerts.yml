@@ -53,6 +53,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} files have no healthy tape copy and no replica."}
 
+      # The age is infinite until the first base backup has completed.
+      - alert: FtaBackupTooOld
+        expr: max by (job, node) (fta_cluster_backup_age_seconds > fta_cluster_backup_max_age_seconds)
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Backup node {{ $labels.node }} has no recent base backup of the catalog."}
+
       - alert: FtaAlarmRaised
         expr: max by (job) (fta_cluster_alarms) > 0
         for: 10m

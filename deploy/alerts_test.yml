@@ -75,3 +75,17 @@ tests:
         exp_alerts:
           - exp_labels: {job: bad, severity: warning}
             exp_annotations: {summary: "`fta status` shows 2 alarms."}
+
+  - name: backup
+    interval: 1m
+    input_series:
+      - {series: 'fta_cluster_backup_age_seconds{job="bad", node="backup-0"}', values: 200000+60x60}
+      - {series: 'fta_cluster_backup_max_age_seconds{job="bad", node="backup-0"}', values: 172800x60}
+      - {series: 'fta_cluster_backup_age_seconds{job="good", node="backup-0"}', values: 90000+60x60}
+      - {series: 'fta_cluster_backup_max_age_seconds{job="good", node="backup-0"}', values: 172800x60}
+    alert_rule_test:
+      - eval_time: 60m
+        alertname: FtaBackupTooOld
+        exp_alerts:
+          - exp_labels: {job: bad, node: backup-0, severity: warning}
+            exp_annotations: {summary: "Backup node backup-0 has no recent base backup of the catalog."}

@@ -3,6 +3,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/api.h"
 
@@ -47,7 +48,7 @@ catalog::ClusterStatus add_cluster_alarms(catalog::ClusterStatus status) {
 }
 
 std::string format_metrics(const catalog::ClusterStatus& status) {
-  const auto& [now_s, buffer, tape, queues, reclaim, drives, nodes, counters, alarms] = status;
+  const auto& [now_s, buffer, tape, queues, reclaim, drives, nodes, backups, counters, alarms] = status;
   const std::initializer_list<Sample> samples{
       {"buffer_capacity_bytes", buffer.capacity_bytes, "Capacity of the live buffer nodes."},
       {"buffer_used_bytes", buffer.used_bytes, "Bytes in replicas, evictable ones included."},
@@ -82,6 +83,12 @@ std::string format_metrics(const catalog::ClusterStatus& status) {
                {{"pool", pool.name}});
     add_sample(families, {"pool_free_bytes", pool.free_bytes, "Space on tapes that take writes."},
                {{"pool", pool.name}});
+  }
+  for (const catalog::BackupStatus& backup : backups) {
+    add_sample(families, {"backup_age_seconds", backup.age_s.value_or(INFINITY), "Age of the newest base backup."},
+               {{"node", backup.node}});
+    add_sample(families, {"backup_max_age_seconds", backup.max_age_s, "The age at which a base backup is too old."},
+               {{"node", backup.node}});
   }
   for (const auto& [name, value] : counters) {
     if (!name.starts_with(kDriveSecondsPrefix)) continue;

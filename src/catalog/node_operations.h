@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,15 +34,23 @@ struct BufferReport {
              active_stream_count)
 };
 
+// A backup node's newest base backup.
+struct BackupReport {
+  std::optional<double> completed_at_s;  // On the node's clock. Empty before the first.
+  double max_age_s = 0;                  // Beyond it, the node raises an alarm.
+  FTA_FIELDS(BackupReport, completed_at_s, max_age_s)
+};
+
 struct NodeReport {
   BufferReport buffer;
+  std::optional<BackupReport> backup;
   // Totals since the process started. The catalog sums them over all incarnations.
   std::map<std::string, double> counters;
   std::vector<std::string> alarms;
   // The leader only: the fraction of each buffer node that ingest and recall must leave to repack, beyond their floors.
   // It is the backpressure that keeps the reclaim deadline.
   double repack_reserve_fraction = 0;
-  FTA_FIELDS(NodeReport, buffer, counters, alarms, repack_reserve_fraction)
+  FTA_FIELDS(NodeReport, buffer, backup, counters, alarms, repack_reserve_fraction)
 };
 
 struct NodeInfo {

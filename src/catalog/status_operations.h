@@ -81,6 +81,14 @@ struct NodeCounts {
   FTA_FIELDS(NodeCounts, total_count, alive_count, leader)
 };
 
+// As of the backup node's last BackupReport.
+struct BackupStatus {
+  std::string node;
+  std::optional<double> age_s;  // Of its newest base backup. Empty if it has reported none.
+  double max_age_s = 0;
+  FTA_FIELDS(BackupStatus, node, age_s, max_age_s)
+};
+
 struct Alarm {
   std::string source;  // A node's name, or "cluster".
   std::string message;
@@ -95,9 +103,10 @@ struct ClusterStatus {
   ReclaimStatus reclaim;
   DriveCounts drives;
   NodeCounts nodes;
+  std::vector<BackupStatus> backups;
   std::map<std::string, double> counters;  // NodeReport::counters over all incarnations, as of their last heartbeat.
   std::vector<Alarm> alarms;
-  FTA_FIELDS(ClusterStatus, now_s, buffer, tape, queues, reclaim, drives, nodes, counters, alarms)
+  FTA_FIELDS(ClusterStatus, now_s, buffer, tape, queues, reclaim, drives, nodes, backups, counters, alarms)
 };
 
 // One snapshot. Its cost depends on the number of tapes, queues and damaged copies, not on the number of files.

@@ -19,7 +19,7 @@ struct NodeRow {
 std::string format_oldest(std::optional<double> age_s) { return age_s ? ", oldest " + format_duration(*age_s) : ""; }
 
 std::string format_status(const catalog::ClusterStatus& status) {
-  const auto& [now_s, buffer, tape, queues, reclaim, drives, nodes, counters, alarms] = status;
+  const auto& [now_s, buffer, tape, queues, reclaim, drives, nodes, backups, counters, alarms] = status;
   std::string text = fmt::format("Buffer    {} of {} used; {} available to uploads; {} pinned\n",
                                  format_bytes(buffer.used_bytes), format_bytes(buffer.capacity_bytes),
                                  format_bytes(buffer.ingest_available_bytes), format_bytes(buffer.pinned_bytes));
@@ -40,6 +40,11 @@ std::string format_status(const catalog::ClusterStatus& status) {
                   format_count(reclaim.repacking_tape_count, "tape"), format_count(reclaim.pending_purges, "purge"));
   text +=
       fmt::format("Drives    {} of {} usable, {} busy\n", drives.usable_count, drives.total_count, drives.busy_count);
+  for (const catalog::BackupStatus& backup : backups) {
+    text += fmt::format(
+        "Backup    {}: {}\n", backup.node,
+        backup.age_s ? fmt::format("last base backup {} ago", format_duration(*backup.age_s)) : "no base backup");
+  }
   text += fmt::format("Nodes     {} of {} alive; leader {}", nodes.alive_count, nodes.total_count,
                       nodes.leader.empty() ? "none" : nodes.leader);
   for (const catalog::Alarm& alarm : alarms)

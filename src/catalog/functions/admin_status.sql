@@ -89,6 +89,7 @@ BEGIN
   RETURN jsonb_build_object(
     'now_s', get_time(), 'counters', counters, 'buffer', get_buffer_status(), 'tape', get_tape_status(counters),
     'alarms', get_alarms(to_text_array(request->'catalog_member_names')),
+    'backups', get_backup_status(),
     'queues', (
       SELECT jsonb_build_object(
         'archive_jobs', sum(job_count) FILTER (WHERE kind <> 'recall'), 'archive_bytes', sum(byte_count) FILTER (WHERE kind <> 'recall'),

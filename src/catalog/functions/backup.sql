@@ -17,3 +17,12 @@ BEGIN
   RETURN make_error('unavailable', CASE WHEN needs_backup AND is_on_backup IS NOT TRUE THEN 'no backup node' ELSE 'no standby' END
                                    || ' has received the commit');
 END $$;
+
+-- See BackupStatus in status_operations.h. The last report of a node that is down stays, so its age keeps growing.
+CREATE FUNCTION get_backup_status() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_jsonb(ARRAY(
+    SELECT jsonb_build_object('node', name, 'age_s', get_age((report#>>'{backup,completed_at_s}')::float8),
+                              'max_age_s', report#>'{backup,max_age_s}')
+    FROM node_reports WHERE role = 'backup' AND NOT is_removed ORDER BY name));
+END $$;
