@@ -63,3 +63,6 @@ it stopped at the limit of a million ids, after 10.7 s on 8 threads and with 107
 
 Queries read through the server's buffers, so damage to the file under a cached page shows only after its eviction or a
 restart. Other databases and the free space maps, which PostgreSQL rebuilds, are not read.
+
+If the primary crashes during DDL, its locks stay on the standbys until a promotion, which waits for their comparison.
+Standbys therefore leave locked tables to the next pass.

@@ -44,6 +44,10 @@ constexpr const char* kReferencesSql = R"(
        jsonb_each(fields), jsonb_path_query(value, '$[*] ? (@.type() == "number")') id
   WHERE key ~ '(^|_)(file|tape)_ids?$' OR key = 'entry_id' AND fields->>'is_directory' = 'false')";
 
+// The names of WAL segments and of history files start with their timeline.
+constexpr const char* kLatestTimelineSql =
+    "SELECT max(left(name, 8)) FROM pg_ls_dir('pg_wal') name WHERE name ~ '^[0-9A-F]{8}'";
+
 // Returns the items that only one member has, and that no concurrent write explains. The members are read in turn, each
 // after it has caught up with the other's last read. An item exists for one interval of the history, so an item that
 // one member has in two reads must be in the other member's read between them.
@@ -95,7 +99,7 @@ class ComparisonPass {
 
   Result<Comparison> run_pass() {
     const Status status = compare_all();
-    if (!status && !result_.first_damage && !result_.second_damage && !result_.is_truncated) {
+    if (!status && !result_.first_damage && !result_.second_damage) {
       return make_error(ErrorCode::unavailable, "{}", status.error().message);
     }
     std::vector<std::string> descriptions;
@@ -111,6 +115,7 @@ class ComparisonPass {
     result_.difference = fmt::format("{}", fmt::join(descriptions, "; "));
     result_.file_ids.assign(file_ids_.begin(), file_ids_.end());
     result_.tape_ids.assign(tape_ids_.begin(), tape_ids_.end());
+    result_.is_truncated = is_truncated_;
     result_.row_count = row_count_;
     return result_;
   }
@@ -125,9 +130,10 @@ class ComparisonPass {
 
   Status compare_all() {
     std::map<int64_t, Relation> relations;
+    std::array<std::string, 2> timelines;
     MemberPair& members = pairs_.at(0);
     FTA_TRY(run_check(members, "system catalogs", [&](bool) -> Status {
-      FTA_TRY(members.query_texts("SELECT pg_is_in_recovery()"));  // Connects to each, even if the other is down.
+      timelines = FTA_TRY(members.query_texts(kLatestTimelineSql));
       FTA_TRY(members.synchronize_members());
       const auto extensions = FTA_TRY(members.query_both(find_extensions));
       extensions_ = extensions[extensions[0].pageinspect.empty() ? 0 : 1];
@@ -142,8 +148,13 @@ class ComparisonPass {
     for (const auto& [oid, relation] : relations) {
       if (relation.kind != RelationKind::index || !extensions_.pageinspect.empty()) append_steps(relation, steps);
     }
-    return run_steps(steps, options_, stop_,
-                     [&](size_t thread_index, const Step& step) { return compare_step(pairs_[thread_index], step); });
+    FTA_TRY(run_steps(steps, options_, stop_,
+                      [&](size_t thread_index, const Step& step) { return compare_step(pairs_[thread_index], step); }));
+    // After a failover the members' histories can have forked, and WAL positions no longer order their reads.
+    return run_check(members, "pg_wal", [&](bool) -> Status {
+      if (FTA_TRY(members.query_texts(kLatestTimelineSql)) == timelines) return {};
+      return make_error(ErrorCode::unavailable, "a new timeline began during the pass");
+    });
   }
 
   // Runs `attempt` with retries, and records the damage if its last error is a member's corruption.
@@ -160,7 +171,8 @@ class ComparisonPass {
   }
 
   Status compare_step(MemberPair& members, const Step& step) {
-    FTA_TRY(run_check(members, step.relation->name, [&](bool is_retry) -> Status {
+    if (is_truncated_) return {};
+    return run_check(members, step.relation->name, [&](bool is_retry) -> Status {
       if (!is_retry) return compare_range(members, *step.relation, step.range);
       // The relation can have been altered or dropped.
       FTA_TRY(members.synchronize_members());
@@ -168,11 +180,7 @@ class ComparisonPass {
         FTA_TRY(compare_range(members, relation, step.range));
       }
       return {};
-    }));
-    const std::lock_guard lock(mutex_);
-    result_.is_truncated = file_ids_.size() >= kMaxFileIdCount;
-    if (result_.is_truncated) return make_error(ErrorCode::too_large, "{} files differ", file_ids_.size());
-    return {};
+    });
   }
 
   Status compare_range(MemberPair& members, const Relation& relation, BlockRange range) {
@@ -209,6 +217,7 @@ class ComparisonPass {
     for (const std::vector<Reference>& member_references : references) {
       for (const auto& [is_tape, id] : member_references) (is_tape ? tape_ids_ : file_ids_).insert(id);
     }
+    is_truncated_ = file_ids_.size() >= kMaxFileIdCount;
     RelationDifference& difference = differences_[relation.name];
     difference.unit = relation.kind == RelationKind::index ? "pages" : "rows";
     difference.item_count += tids.size();
@@ -223,6 +232,7 @@ class ComparisonPass {
   ExtensionSchemas extensions_;
   std::optional<int64_t> transaction_id_;  // One whose status differs.
   std::atomic<int64_t> row_count_ = 0;
+  std::atomic<bool> is_truncated_ = false;
 
   std::mutex mutex_;
   Comparison result_;

@@ -6,6 +6,11 @@ namespace {
 // Not every type has a hash function, so the uncommon ones are hashed as text. A value that is larger than a page is
 // not fetched, which bounds the work for a block range: its chunks are rows of a TOAST table.
 constexpr const char* kRelationsSql = R"(
+  WITH locked AS (
+    SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND relation > 0 AND pg_is_in_recovery()
+  ), unreadable AS (
+    TABLE locked UNION ALL SELECT indrelid FROM pg_index WHERE indexrelid IN (TABLE locked)
+                 UNION ALL SELECT oid FROM pg_class WHERE reltoastrelid IN (TABLE locked))
   SELECT oid::bigint, format('%s.%I', relnamespace::regnamespace, relname) AS name,
          CASE relkind WHEN 'i' THEN 'index' WHEN 'S' THEN 'sequence' ELSE 'table' END AS kind,
          pg_relation_size(oid) / page_bytes AS block_count,
@@ -15,10 +20,10 @@ constexpr const char* kRelationsSql = R"(
                    attname, page_bytes), '')
           FROM pg_attribute WHERE attrelid = class.oid AND attnum > 0 AND NOT attisdropped) AS hashed_columns
   FROM pg_class class, CAST(current_setting('block_size') AS int) page_bytes
-  WHERE relpersistence = 'p' AND {}
+  WHERE relpersistence = 'p' AND oid NOT IN (TABLE unreadable) AND {}
     AND (relkind IN ('r', 't', 'm', 'S') OR
-         relkind = 'i' AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree')
-                       AND oid IN (SELECT indexrelid FROM pg_index WHERE indisvalid)))";
+         relkind = 'i' AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree') AND
+         oid IN (SELECT indexrelid FROM pg_index WHERE indisvalid AND indrelid NOT IN (TABLE unreadable))))";
 
 constexpr const char* kTableItemsSql = R"(
   SELECT ctid AS tid, hash_record_extended(ROW(ctid, xmin {columns}), 0) AS hash

@@ -33,6 +33,7 @@ struct ExtensionSchemas {
 Result<ExtensionSchemas> find_extensions(Session& session);
 
 // Returns the WAL-logged tables, sequences and valid B-tree indexes; with `oid`, only that one, if it still exists.
+// A standby omits those that unfinished DDL has locked: if its primary has crashed, only a promotion releases them.
 Result<std::vector<Relation>> list_relations(Session& session, std::optional<int64_t> oid = {});
 
 // Returns a query for the items in `range`, with the columns `tid` and `hash`. An item is a visible row version, the

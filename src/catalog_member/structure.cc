@@ -8,6 +8,7 @@ namespace {
 
 constexpr int64_t kMaxComparedTableBytes = 64 << 20;  // See PassOptions::is_compared.
 constexpr double kMinIndexCheckBytesPerS = 100e3;     // Of the table. It sets the timeout.
+constexpr double kHeapCheckTimeoutS = 600;            // It reads all the TOAST values of its range.
 
 constexpr const char* kHeapSql = R"(
   SELECT format('block %s, item %s: %s', blkno, offnum, msg)
@@ -88,8 +89,10 @@ Status check_table(Session& session, const Relation& table, BlockRange range, co
   for (const auto& [sql, schema] :
        {std::pair(kHeapSql, extensions.amcheck), {kVisibilitySql, extensions.pg_visibility}}) {
     if (schema.empty()) continue;
-    FTA_TRY(run_check(session, fmt::format(fmt::runtime(sql), fmt::arg("schema", schema), fmt::arg("oid", table.oid),
-                                           fmt::arg("start", range.start), fmt::arg("end", range.end))));
+    FTA_TRY(run_check(session,
+                      fmt::format(fmt::runtime(sql), fmt::arg("schema", schema), fmt::arg("oid", table.oid),
+                                  fmt::arg("start", range.start), fmt::arg("end", range.end)),
+                      kHeapCheckTimeoutS));
   }
   return {};
 }

@@ -98,7 +98,8 @@ def read_sql(group):
 
 
 def build_schema_replacement():
-    return "DROP SCHEMA IF EXISTS fta CASCADE; CREATE SCHEMA fta; SET search_path = fta, public;" + read_sql("functions")
+    functions = read_sql("functions")
+    return f"DROP SCHEMA IF EXISTS fta CASCADE; CREATE SCHEMA fta; SET search_path = fta, public; {functions}"
 
 
 def insert_files(server, first_id, last_id):

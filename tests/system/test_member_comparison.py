@@ -2,7 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import json
 import os
+import signal
+import subprocess
 import threading
 import time
 
@@ -11,7 +14,7 @@ import pytest
 
 from bare_servers import (PAGE_BYTES, build_schema_replacement, call_function, copy_data, create_servers,
                           initialize_primary, insert_files, read_sql)
-from harness import wait_until
+from harness import BIN_DIRECTORY, wait_until
 
 INSERT_TOASTED_ROW = """INSERT INTO delete_log (deleted_at_s, user_name, operation, paths)
                         SELECT 0, 'user', 'delete', array_agg(md5(random()::text)) FROM generate_series(1, 300)"""
@@ -206,6 +209,37 @@ def test_idle_standbys_without_schema_extensions_or_primary():
         second.start(upstream=first)
         assert_equal_members(first, second)
         assert find_damage(second) is None
+
+
+def test_standbys_are_verified_after_the_primary_crashed_in_a_migration(template):
+    with start_members(template, 3) as (primary, *standbys), primary.open_cursor() as cursor:
+        cursor.execute("BEGIN; ALTER TABLE files ADD extra int; DROP INDEX changed_tapes_tape_id_idx;"
+                       + build_schema_replacement())
+        for standby in standbys:
+            standby.wait_for_replay(primary)
+        primary.stop("immediate")
+        assert_equal_members(*standbys)
+        assert find_damage(standbys[0]) is None
+
+
+def test_fork_during_a_pass_is_no_difference(template):
+    with start_members(template, 3) as (old_primary, new_primary, standby):
+        request = {"function": "compare_members", "members": [old_primary.parameters, standby.parameters],
+                   "duty_cycle": 0.1}
+        with subprocess.Popen([BIN_DIRECTORY / "verify-members", json.dumps(request)], stdout=subprocess.PIPE) as child:
+            wait_until(lambda: standby.query("SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT concat(count%'"))
+            child.send_signal(signal.SIGSTOP)
+            try:
+                standby.configure(primary_conninfo=psycopg2.extensions.make_dsn(**new_primary.parameters))
+                new_primary.wait_for_replay(old_primary)
+                new_primary.query("SELECT pg_promote()")
+                insert_files(new_primary, 5000, 25000)
+                for _ in range(10):  # Both histories use the same transaction ids.
+                    old_primary.query("SELECT txid_current()")
+                standby.wait_for_replay(new_primary)
+            finally:
+                child.send_signal(signal.SIGCONT)
+            assert "a new timeline" in json.load(child.stdout).get("message", "")
 
 
 def test_lagging_or_stopped_member_is_unavailable(members):
