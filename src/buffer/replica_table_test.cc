@@ -42,6 +42,18 @@ TEST_F(ReplicaTableTest, EvictsRequestedThenSpareThenLeastRecentlyUsed) {
   EXPECT_THAT(claim_evictions(1000), ElementsAre(3, 2, 1));
 }
 
+TEST_F(ReplicaTableTest, ReplicasInDoubtAreKeptAndResolvedInTurn) {
+  table.insert(make_key(1), 100, ReplicaState::unexplained);
+  table.insert(make_key(2), 100, ReplicaState::disputed);
+  EXPECT_THAT(claim_evictions(1000), IsEmpty());
+  EXPECT_THAT(claim_removed(), IsEmpty());
+  EXPECT_THAT(table.take_replicas_in_doubt(1000, 1), IsEmpty());
+  for (const int64_t id : {1, 2, 1}) EXPECT_EQ(table.take_replicas_in_doubt(-1, 1).at(0).replica_id, ReplicaId{id});
+  table.set_state(ReplicaId{2}, ReplicaState::cached);
+  EXPECT_EQ(table.count_replicas_in_doubt(), 1);
+  EXPECT_THAT(claim_evictions(1000), ElementsAre(2));
+}
+
 TEST_F(ReplicaTableTest, AReferenceBlocksEvictionAndUnlink) {
   table.insert(make_key(1), 100, ReplicaState::cached);
   ASSERT_TRUE(table.acquire_reference(ReplicaId{1}, 0));

@@ -62,6 +62,15 @@ TEST_F(TapeCheckTest, CatalogBehindTheMemoryIsAConflict) {
   EXPECT_EQ(find_problem().kind, Kind::catalog_conflict);
 }
 
+TEST_F(TapeCheckTest, ReclaimThatMissedRecordedDataIsAConflict) {
+  ASSERT_TRUE(drive.get_device().write_memory({label, tape.end_position}));
+  tape.generation = 4;
+  tape.past_end_positions = {std::exchange(tape.end_position, 0), first_end_position};
+  EXPECT_EQ(find_problem().kind, Kind::consistent);
+  tape.past_end_positions[0] = first_end_position;
+  EXPECT_EQ(find_problem().kind, Kind::catalog_conflict);
+}
+
 TEST_F(TapeCheckTest, ForeignLabelsAreNeverConsistent) {
   tape.end_position = 0;
   EXPECT_EQ(check_tape(drive, std::string(32, 'b'), mounted, true).value().kind, Kind::catalog_conflict);

@@ -319,8 +319,12 @@ def test_removed_node_leaves_no_trace_and_can_rejoin(undrained_cluster):
     assert name not in cluster.run_fta("node", "ls").stdout
     cluster.check_audit()
     cluster.up()
-    wait_until(lambda: not list_replica_files(cluster, name))
+    wait_until(lambda: len(list_all_replica_files(cluster)) == sum(count_live_replicas(cluster)))
     check_contents(cluster, contents, endpoint=0)
+    cluster.check_audit()
+    cluster.run_fta("drive", "up", "--all")
+    cluster.evict(list(contents))
+    wait_until(lambda: not list_all_replica_files(cluster))
     cluster.check_audit()
 
 

@@ -10,7 +10,8 @@ SELECT *, (SELECT is_alive AND is_ready FROM nodes WHERE node_id = replicas.node
 
 -- The segments that are not detached. OFFSET 0 keeps the tape lookup a parameterized index scan.
 CREATE VIEW tape_copies AS
-SELECT segments.*, tape.name tape_name, tape.library_id, tape.is_repacking,
+SELECT segments.*, tape.name tape_name, tape.library_id,
+       tape.is_repacking AND NOT is_tape_disputed(tape.tape_id) is_repacking,
        NOT is_damaged AND coalesce(position + length <= tape.intact_length, true) is_healthy
 FROM segments, LATERAL (SELECT * FROM tapes WHERE has_key(tape_id, segments.tape_id) OFFSET 0) tape;
 

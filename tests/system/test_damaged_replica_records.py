@@ -1,0 +1,94 @@
+"""Buffer nodes and drives keep the data whose records are damaged or disputed (R10)."""
+
+import os
+
+import pytest
+
+from harness import wait_until
+from page_damage import evict_shared_buffers, load_member, write_checkpoint
+
+pytestmark = pytest.mark.settings(catalog_members=1)
+KEPT_ALARM = "replicas are kept"
+
+
+def list_replica_files(cluster):
+    return {path for name in cluster.get_node_names("buffer")
+            for path in cluster.get_data_directory(name).glob("replicas/*/*-*")}
+
+
+def list_alarms(cluster):
+    return [alarm["message"] for alarm in cluster.run_fta_json("status")["alarms"]]
+
+
+def count_kept_replicas(cluster):
+    return sum(int(message.split()[0]) for message in list_alarms(cluster) if KEPT_ALARM in message)
+
+
+def check_replicas_are_kept(cluster, replica_files, kept_count):
+    wait_until(lambda: count_kept_replicas(cluster) == kept_count or list_replica_files(cluster) != replica_files)
+    assert len(replica_files - list_replica_files(cluster)) == 0
+
+
+def test_zeroed_page_of_files_under_a_running_primary_unlinks_nothing(cluster):
+    cluster.run_fta("drive", "down", "--all")
+    for index in range(300):
+        cluster.write_file(f"/waiting/{index}", os.urandom(100))
+    replica_files = list_replica_files(cluster)
+    member = load_member(cluster.directory, "catalog-0")
+    page = member.list_table_pages("files")[0]
+    write_checkpoint(member, member)
+    page.fill_with_zeros()
+    evict_shared_buffers(member, member)
+    (intact_count,), = cluster.query_catalog("SELECT count(size) FROM files")
+    assert intact_count < 300
+    cluster.kill(*cluster.get_node_names("buffer"))
+    cluster.up()
+    check_replicas_are_kept(cluster, replica_files, 2 * (300 - intact_count))
+
+
+def test_disputed_data_is_kept_until_the_dispute_ends(cluster):
+    def set_disputes(file_ids):
+        cluster.query_catalog("SELECT fta.execute_batch('set_disputes', jsonb_build_array(jsonb_build_object("
+                              "'source', 'test', 'file_ids', %s::bigint[])), false)", file_ids)
+
+    cluster.write_file("/file", b"content")
+    cluster.wait_until_archived(["/file"])
+    replica_files = list_replica_files(cluster)
+    with cluster.arm_fault_point("evict.before_commit", "pause", role="buffer") as point:
+        cluster.release("none", ["/file"])
+        point.wait_until_reached()
+        set_disputes([file_id for file_id, in cluster.query_catalog("SELECT file_id FROM files")])
+    check_replicas_are_kept(cluster, replica_files, 2)
+    assert cluster.read_file("/file") == b"content"
+    cluster.write_file("/other", b"content")
+    cluster.wait_until_archived(["/other"])
+    assert cluster.query_catalog("SELECT count(DISTINCT tape_id) FROM segments") == [(4,)]
+    set_disputes([])
+    wait_until(lambda: not replica_files & list_replica_files(cluster) and not list_alarms(cluster))
+
+
+def test_stale_page_of_tapes_overwrites_nothing_even_without_the_cartridge_memory(cluster):
+    def archive_file(path):
+        cluster.write_file(path, path.encode())
+        cluster.evict([path])
+        wait_until(lambda: not cluster.query_catalog("TABLE mounts"))
+        write_checkpoint(member, member)
+
+    member = load_member(cluster.directory, "catalog-0")
+    archive_file("/first")
+    page = member.list_table_pages("tapes", "live_file_count > 0")[0]
+    stale_content = page.read()
+    archive_file("/second")
+    cluster.kill(*cluster.get_node_names("tape"), *cluster.get_node_names("scheduler"))
+    write_checkpoint(member, member)
+    page.write(stale_content)
+    evict_shared_buffers(member, member)
+    assert cluster.query_catalog("SELECT 1 FROM tapes WHERE live_file_count = 1")
+    for directory in cluster.library_directories:
+        for path in directory.glob("*.memory"):
+            path.unlink()
+    cluster.up()
+    archive_file("/third")
+    assert [any(b"/second" in path.read_bytes() for path in directory.glob("*.tape"))
+            for directory in cluster.library_directories] == [True, True]
+    assert any("disagrees with its segments" in message for message in list_alarms(cluster))
