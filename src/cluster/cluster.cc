@@ -35,10 +35,13 @@ std::string find_scheduler_leader(const ClusterConfig& config) {
   return "";
 }
 
-std::string describe_member(const MemberState& state) {
+std::string describe_member(const std::string& name, const std::map<std::string, MemberState>& states) {
+  const MemberState& state = states.at(name);
+  if (std::string finding = describe_finding(state.verification); !finding.empty()) return finding;
   if (!state.message.empty()) return state.message;
   if (state.is_primary) return state.is_protected ? "primary" : "primary, choosing a synchronous standby";
-  return state.is_current ? "standby" : "catching up";
+  if (!state.is_current) return "catching up";
+  return has_finished_verification(name, states) ? "standby" : "verifying";
 }
 
 }  // namespace
@@ -68,7 +71,14 @@ Result<ClusterStatus> get_cluster_status(const std::filesystem::path& directory)
     const auto state = states.find(node.name);
     node.is_leader = state == states.end() ? node.pid != 0 && node.name == scheduler_name : state->second.is_primary;
     node.detail = node.pid == 0 ? "" : host.read_disk_alarm(node.name);
-    if (state != states.end()) node.detail = describe_member(state->second);
+    if (state != states.end()) node.detail = describe_member(node.name, states);
+  }
+  for (const NodeConfig& member : select_nodes(host.get_config().nodes, Role::catalog)) {
+    const auto node = host.find_node(member.name);
+    if (!node) continue;
+    (*node)->sql_port = member.port;
+    (*node)->verified_age_s =
+        states.contains(member.name) ? states.at(member.name).verification.verified_age_s : std::nullopt;
   }
   return host.get_status();
 }
@@ -111,6 +121,18 @@ Status force_promotion(const std::filesystem::path& directory, const std::string
   if (node == nullptr) return make_error(ErrorCode::not_found, "no catalog member is named \"{}\"", name);
   FTA_TRY(members.call<MemberState>(*node, "/force"));
   return {};
+}
+
+Status trust_member(const std::filesystem::path& directory, const std::string& name) {
+  const ClusterConfig config = FTA_TRY(read_cluster_config(directory));
+  const Members members(config, FTA_TRY(read_secrets(config.secrets_directory)));
+  const NodeConfig* node = members.find_node(name);
+  if (node == nullptr) return make_error(ErrorCode::not_found, "no catalog member is named \"{}\"", name);
+  if (FTA_TRY(members.call<MemberState>(*node, "/state")).verification.origin.empty()) {
+    return make_error(ErrorCode::invalid_argument, "catalog member {} has no open copy of the catalog", name);
+  }
+  if (members.call_all<MemberState>("/trust", to_json(name)).contains(name)) return {};
+  return make_error(ErrorCode::unavailable, "catalog member {} does not answer", name);
 }
 
 }  // namespace fta::cluster

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,7 +33,10 @@ struct NodeStatus {
   std::string url;  // Of ftad, or of a catalog member's Patroni.
   std::string log_path;
   std::string detail;  // What a catalog member is doing or waiting for, or the alarm of a node without its disk.
-  FTA_FIELDS(NodeStatus, name, role, pid, data_directory, is_leader, is_paused, url, log_path, detail)
+  std::optional<int> sql_port;           // Of a catalog member.
+  std::optional<double> verified_age_s;  // Since the start of a catalog member's last clean pass.
+  FTA_FIELDS(NodeStatus, name, role, pid, data_directory, is_leader, is_paused, url, log_path, detail, sql_port,
+             verified_age_s)
 };
 
 // The content of DIRECTORY/cluster.json.
@@ -72,5 +76,8 @@ Status replace_disk(const std::filesystem::path& directory, const std::string& n
 
 // Lets a catalog member lead although members that may hold newer commits are absent.
 Status force_promotion(const std::filesystem::path& directory, const std::string& name);
+
+// Declares the copy of catalog member `name` correct. The members that are known to differ from it are cloned again.
+Status trust_member(const std::filesystem::path& directory, const std::string& name);
 
 }  // namespace fta::cluster

@@ -89,6 +89,8 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
            {"start", "Start a node that is down", start_node},
            {"pause", "Send SIGSTOP to all processes of a node", pause_node},
            {"resume", "Resume a paused node", resume_node},
+           {"trust-member", "Declare a catalog member's copy correct; the members that differ from it are cloned again",
+            trust_member},
            {"force-promotion", "Let a catalog member lead without the absent members; can lose acknowledged writes",
             force_promotion}}) {
     const auto run = [command](Arguments& options) {

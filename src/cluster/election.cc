@@ -8,6 +8,7 @@
 namespace fta::cluster {
 
 constexpr double kApprovalTimeoutS = 3;  // The peers need a Patroni cycle to detach from the previous primary.
+constexpr int kMaxFruitlessStreamCount = 5;
 constexpr double kForceDurationS = 60;
 // Names the member that was last found to have every acknowledged commit. Each promotion writes it first.
 constexpr const char* kCompleteMemberKey = "complete_member";
@@ -15,6 +16,7 @@ constexpr const char* kCompleteMemberKey = "complete_member";
 MemberReport Election::make_report() const {
   MemberReport report{.is_empty = postgresql_.is_empty()};
   report.is_caught_up = is_caught_up_ && !report.is_empty;
+  report.may_lead = verifier_.get_state().is_verified && !is_yielding_;
   // A member whose PostgreSQL hangs must still answer in time, to count towards the majority.
   if (const auto wal = query_wal_state(members_, node_, 0.75 * kCallTimeoutS)) report.wal = *wal;
   const Stall stall = report.wal ? Stall::none : stall_.load();
@@ -58,6 +60,39 @@ Status Election::nominate_self(const EtcdEntry& sync_entry) {
   return {};
 }
 
+catalog_member::CopyStatus Election::align_with_highest_member() {
+  using catalog_member::CopyStatus;
+  const auto reports = gather_candidacy().reports;
+  const MemberReport& own = reports.at(node_.name);
+  if (!own.wal) return own.is_empty || own.wal_end ? CopyStatus::absent : CopyStatus::behind;
+  if (is_yielding_) {
+    const auto source = members_.call<MemberState>(*members_.find_node(wal_source_), "/state");
+    is_yielding_ = source && describe_finding(source->verification).empty();
+  }
+  const auto get_position = [](const auto& entry) {
+    const std::optional<WalState>& wal = entry.second.wal;
+    return wal && !wal->is_primary ? std::pair(wal->timeline, wal->lsn) : std::pair<int64_t, int64_t>();
+  };
+  const auto highest = std::ranges::max_element(reports, {}, get_position);
+  const auto [timeline, lsn] = get_position(*highest);
+  if (own.wal->is_primary || std::pair(timeline, lsn) <= std::pair(own.wal->timeline, own.wal->lsn)) {
+    return CopyStatus::comparable;
+  }
+  if (!own.wal->is_replay_idle || (own.may_lead && highest->second.may_lead)) return CopyStatus::behind;
+  // At a cold start the source leads, unless it proves to be damaged.
+  wal_source_ = highest->first;
+  is_yielding_ = !is_caught_up_;
+  std::ignore = postgresql_.receive_wal(*members_.find_node(wal_source_), {timeline, lsn});
+  const bool has_progress = query_wal_state(members_, node_).value_or(WalState()).lsn > own.wal->lsn;
+  fruitless_stream_count_ = has_progress ? 0 : fruitless_stream_count_ + 1;
+  return fruitless_stream_count_ < kMaxFruitlessStreamCount ? CopyStatus::behind : CopyStatus::absent;
+}
+
+void Election::end_alignment() {
+  is_yielding_ = false;
+  fruitless_stream_count_ = 0;
+}
+
 // Patroni replaces the key `sync`, with a compare-and-swap, just before it asks for approval.
 Result<bool> Election::was_synchronous_standby() {
   const EtcdEntry current = FTA_TRY(etcd_.get("sync"));
@@ -82,7 +117,7 @@ void Election::collect_newer_wal(const Candidacy& candidacy) const {
   for (const auto& [name, report] : candidacy.reports) {
     if (!own || !report.is_caught_up || !report.wal || report.wal->is_primary) continue;
     if (report.wal->timeline != own->timeline || report.wal->received_lsn <= own->received_lsn) continue;
-    const Status status = postgresql_.receive_wal(*members_.find_node(name), report.wal->received_lsn);
+    const Status status = postgresql_.receive_wal(*members_.find_node(name), {own->timeline, report.wal->received_lsn});
     spdlog::info("{} has newer WAL: {}", name,
                  status ? "received it" : status.error().message + "; it will be rewound");
   }

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "catalog_member/verifier.h"
 #include "cluster/etcd_client.h"
 #include "cluster/postgresql.h"
 
@@ -25,14 +26,19 @@ enum class Stall {
 // Thread-safe. It keeps its state in memory on purpose: what is on disk could be old.
 class Election {
  public:
-  Election(const Members& members, const NodeConfig& node, const Postgresql& postgresql, EtcdClient& etcd)
-      : members_(members), node_(node), postgresql_(postgresql), etcd_(etcd) {}
+  Election(const Members& members, const NodeConfig& node, const Postgresql& postgresql, EtcdClient& etcd,
+           const catalog_member::Verifier& verifier)
+      : members_(members), node_(node), postgresql_(postgresql), etcd_(etcd), verifier_(verifier) {}
 
   MemberReport make_report() const;
   void record_reservation(const TimelineReservation& reservation);
 
   // While no member has the leader key: if this one may lead, makes it the only one that Patroni lets compete.
   Status nominate_self(const EtcdEntry& sync_entry);
+  // While no member has the leader key: streams from the member with the most WAL unless both are verified, so that
+  // they can be compared, and so that this one can lead in place of a damaged one. Not thread-safe, like end_alignment.
+  catalog_member::CopyStatus align_with_highest_member();
+  void end_alignment();
   // Decides, once this member's Patroni has taken the leader key.
   Status approve_promotion();
   // For a minute, this member may lead without the absent ones.
@@ -53,6 +59,10 @@ class Election {
   const NodeConfig& node_;
   const Postgresql& postgresql_;
   EtcdClient& etcd_;
+  const catalog_member::Verifier& verifier_;
+  std::string wal_source_;  // Of the last align_with_highest_member that streamed.
+  int fruitless_stream_count_ = 0;
+  std::atomic<bool> is_yielding_ = false;
   std::atomic<bool> is_caught_up_ = false;
   std::atomic<Stall> stall_ = Stall::none;
   std::atomic<double> forced_until_s_ = 0;

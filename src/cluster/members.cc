@@ -2,6 +2,13 @@
 
 namespace fta::cluster {
 
+bool has_finished_verification(const std::string& name, const std::map<std::string, MemberState>& states) {
+  const auto verified_count =
+      std::ranges::count_if(states, [](const auto& entry) { return entry.second.verification.is_verified; });
+  const catalog_member::VerificationState& own = states.at(name).verification;
+  return own.is_verified && (own.origin == name || verified_count < 3);
+}
+
 Members::Members(const ClusterConfig& config, Secrets secrets)
     : settings_(config.settings),
       secrets_(std::move(secrets)),

@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "catalog_member/verification_state.h"
 #include "cluster/secrets.h"
 #include "cluster/topology.h"
 #include "http/client.h"
@@ -29,8 +30,12 @@ struct MemberState {
   int failure_count = 0;      // Starts in which a program failed, since it was last current.
   int stall_count = 0;        // Since it was last in its expected state.
   std::string message;        // The last failure, or the reason why it does not lead.
-  FTA_FIELDS(MemberState, etcd, is_primary, is_protected, is_current, failure_count, stall_count, message)
+  catalog_member::VerificationState verification;
+  FTA_FIELDS(MemberState, etcd, verification, is_primary, is_protected, is_current, failure_count, stall_count, message)
 };
+
+// True if member `name` is verified, and is not a fresh clone that a third member is about to confirm.
+bool has_finished_verification(const std::string& name, const std::map<std::string, MemberState>& states);
 
 // Thread-safe.
 class Members {

@@ -117,14 +117,16 @@ std::string make_dynamic_configuration(const Members& members) {
       {"postgresql", {{"use_pg_rewind", true}, {"parameters", to_json(make_server_parameters(members))}}}});
 }
 
-Result<pid_t> start_patroni(const Members& members, const NodeConfig& node, const MemberDirectory& directory) {
+Result<pid_t> start_patroni(const Members& members, const NodeConfig& node, const MemberDirectory& directory,
+                            int log_descriptor) {
   FTA_TRY(create_program_directory(members.get_settings(), directory));
   FTA_TRY(directory.write("promote.curl", make_curl_configuration(members, node)));
   const json::object configuration = make_local_configuration(members, node, directory, FTA_TRY(find_program("curl")));
   FTA_TRY(directory.write("patroni.yml", json::serialize(configuration)));
   FTA_TRY(directory.write("bin/patroni", kLauncherSource));
   return start_child({FTA_TRY(find_program(members.get_settings().python_program)), directory.get_path("bin/patroni"),
-                      directory.get_path("patroni.yml")});
+                      directory.get_path("patroni.yml")},
+                     STDIN_FILENO, STDOUT_FILENO, log_descriptor);
 }
 
 }  // namespace fta::cluster

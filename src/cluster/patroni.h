@@ -17,6 +17,7 @@ struct SyncState {
 std::string make_dynamic_configuration(const Members& members);
 
 // Writes the member's configuration and starts Patroni as a child.
-Result<pid_t> start_patroni(const Members& members, const NodeConfig& node, const MemberDirectory& directory);
+Result<pid_t> start_patroni(const Members& members, const NodeConfig& node, const MemberDirectory& directory,
+                            int log_descriptor);
 
 }  // namespace fta::cluster

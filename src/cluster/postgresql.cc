@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "catalog/connection.h"
-#include "cluster/data_files.h"
+#include "catalog_member/server_log.h"
 #include "cluster/process.h"
 #include "cluster/wal_directory.h"
 #include "common/clock.h"
@@ -19,8 +19,6 @@ namespace {
 constexpr double kOpenTimeoutS = 5;
 constexpr double kShutdownTimeoutS = 5;
 constexpr int kToolConnectionCount = 64;
-// Before it, a VACUUM of several tables ignores vacuum_truncate after the first, which would break table_lengths.h.
-constexpr int kMinMinorVersion = 14;
 
 // A standby refuses a lower limit than the one under which its WAL was written. The labels are pg_controldata's.
 constexpr std::pair<const char*, const char*> kRecordedLimitLabels[] = {
@@ -117,6 +115,8 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       {"tcp_keepalives_interval", "2"},
       {"tcp_keepalives_count", "3"},
       {"tcp_user_timeout", "11000"},
+      {"log_line_prefix", catalog_member::kLogLinePrefix},
+      {"track_commit_timestamp", "on"},  // A second record of each commit, beside pg_xact; see abort_uploads.
       {"log_checkpoints", "off"},
       {"log_parameter_max_length", "0"},
       {"unix_socket_directories", ""},
@@ -141,10 +141,9 @@ bool Postgresql::is_empty() const {
 
 Status Postgresql::check_version() const {
   const std::string output = FTA_TRY(run_child({get_program("postgres"), "--version"}));
-  constexpr std::string_view kPrefix = "postgres (PostgreSQL) 15.";
-  if (output.starts_with(kPrefix) && std::atoi(&output[kPrefix.size()]) >= kMinMinorVersion) return {};
-  return make_error(ErrorCode::invalid_argument, "the catalog needs PostgreSQL 15.{} or a later 15.x, but {} is \"{}\"",
-                    kMinMinorVersion, get_program("postgres"), boost::trim_copy(output));
+  if (output.starts_with("postgres (PostgreSQL) 15.")) return {};
+  return make_error(ErrorCode::invalid_argument, "the catalog needs PostgreSQL 15, but {} is \"{}\"",
+                    get_program("postgres"), boost::trim_copy(output));
 }
 
 Status Postgresql::initialize_data_directory() const {
@@ -178,7 +177,7 @@ Status Postgresql::create_replication_slots() const {
   return {};
 }
 
-Status Postgresql::receive_wal(const NodeConfig& peer, int64_t target_lsn) const {
+Status Postgresql::receive_wal(const NodeConfig& peer, const WalPosition& target) const {
   FTA_TRY(
       directory_.write("peer.pgpass", fmt::format("*:*:*:postgres:{}\n", members_.get_secrets().superuser_password)));
   auto parameters = catalog::make_connection_parameters(members_.get_settings(), peer);
@@ -191,11 +190,12 @@ Status Postgresql::receive_wal(const NodeConfig& peer, int64_t target_lsn) const
   FTA_TRY(FTA_TRY(connect_as_superuser(members_, node_))
               ->execute_sql("SELECT pg_reload_conf()", {}, catalog::make_deadline_check(kQueryTimeoutS)));
   const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(kQueryTimeoutS);
-  while (FTA_TRY(query_wal_state(members_, node_)).received_lsn < target_lsn) {
+  while (true) {
+    const WalState state = FTA_TRY(query_wal_state(members_, node_));
+    if (state.timeline == target.timeline && state.received_lsn >= target.lsn) return {};
     if (is_overdue()) return make_error(ErrorCode::timeout, "the WAL has not arrived in {} s", kQueryTimeoutS);
     sleep_for(0.02);
   }
-  return {};
 }
 
 Status Postgresql::discard_data() const {
@@ -244,19 +244,15 @@ std::optional<WalPosition> Postgresql::find_wal_end() const {
   return position ? std::optional(*position) : std::nullopt;
 }
 
-Status Postgresql::start() {
+Status Postgresql::start(int log_descriptor) {
   pid_ = 0;
   if (is_empty() || directory_.contains(kChangeMarker)) return discard_data();
   const std::string data_path = directory_.get_path(kDataDirectory);
   if (::chmod(data_path.c_str(), 0700) != 0) return make_system_error("chmod", data_path);
   FTA_TRY(directory_.remove(make_data_path("postmaster.pid")));
-  if (!needs_more_wal()) {  // An unfinished copy gets its missing files from the WAL.
-    const std::string next_id = FTA_TRY(read_control_value("Latest checkpoint's NextXID"));  // EPOCH:ID
-    FTA_TRY(check_data_files(data_path, std::atoll(next_id.substr(next_id.find(':') + 1).c_str())));
-  }
   FTA_TRY(remove_unreached_timelines(directory_.get_path(make_data_path("pg_wal"))));
   FTA_TRY(write_standby_configuration());
-  pid_ = FTA_TRY(start_child({get_program("postgres"), "-D", data_path}));
+  pid_ = FTA_TRY(start_child({get_program("postgres"), "-D", data_path}, STDIN_FILENO, STDOUT_FILENO, log_descriptor));
   return {};
 }
 

@@ -38,8 +38,8 @@ class Postgresql {
   // Thread-safe. Patroni creates the standbys' slots too, but only 2 s after a promotion, and until then nothing
   // commits.
   Status create_replication_slots() const;
-  // Thread-safe. Streams from another standby on the same timeline, until `target_lsn` has arrived.
-  Status receive_wal(const NodeConfig& peer, int64_t target_lsn) const;
+  // Thread-safe. Streams from another standby, until `target` has arrived.
+  Status receive_wal(const NodeConfig& peer, const WalPosition& target) const;
 
   Status check_version() const;
 
@@ -49,8 +49,7 @@ class Postgresql {
 
   // Starts the server as a standby with no upstream, unless it has no usable data. A crashed primary thus recovers
   // without writing WAL, which on an old disk would fork its timeline. No process of the previous server may be left.
-  // Fails, and starts nothing, if check_data_files does.
-  Status start();
+  Status start(int log_descriptor);
   // Returns when Patroni can take over: the server accepts connections, or is stopped because it needs more WAL.
   // `check_progress` is called during a long crash recovery, and its error ends the wait.
   Status wait_for_recovery(const std::stop_token& stop, const std::function<Status()>& check_progress) const;

@@ -198,7 +198,8 @@ Result<pid_t> start_daemon(const DaemonOptions& options) {
   return pid;
 }
 
-Result<pid_t> start_child(const std::vector<std::string>& arguments, int input_descriptor, int output_descriptor) {
+Result<pid_t> start_child(const std::vector<std::string>& arguments, int input_descriptor, int output_descriptor,
+                          int error_descriptor) {
   const std::vector<char*> pointers = make_argument_vector(arguments);
   const pid_t pid = ::fork();
   if (pid < 0) return make_system_error("fork", arguments[0]);
@@ -206,6 +207,7 @@ Result<pid_t> start_child(const std::vector<std::string>& arguments, int input_d
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::dup2(input_descriptor, STDIN_FILENO);
   ::dup2(output_descriptor, STDOUT_FILENO);
+  ::dup2(error_descriptor, STDERR_FILENO);
   execute_program(pointers.data(), {});
 }
 

@@ -52,9 +52,9 @@ struct DaemonOptions {
 // Starts a process in its own session that is not a child of the caller.
 Result<pid_t> start_daemon(const DaemonOptions& options);
 
-// Starts a child that is killed when the calling thread ends. `descriptors` become its standard input and output.
+// Starts a child that is killed when the calling thread ends. The descriptors become its standard streams.
 Result<pid_t> start_child(const std::vector<std::string>& arguments, int input_descriptor = 0,
-                          int output_descriptor = 1);
+                          int output_descriptor = 1, int error_descriptor = 2);
 
 // Returns the standard output of a child that exits with status 0.
 Result<std::string> run_child(const std::vector<std::string>& arguments, std::string_view input = {});

@@ -23,9 +23,7 @@ Status check_timeline_is_unused(const Candidacy& candidacy, int64_t timeline) {
   return {};
 }
 
-}  // namespace
-
-Status check_promotion(const Candidacy& candidacy) {
+Status check_position(const Candidacy& candidacy) {
   const MemberReport& own = candidacy.reports.at(candidacy.name);
   if (!own.wal || own.wal->is_primary) return make_error(ErrorCode::unavailable, "PostgreSQL is not a running standby");
   if (candidacy.reports.size() <= candidacy.member_count / 2) {
@@ -48,7 +46,8 @@ Status check_promotion(const Candidacy& candidacy) {
       ++compared_count;
     } else if (has_final_position(report, candidacy.name)) {
       const auto order = std::pair(report.wal->timeline, report.wal->lsn) <=> own_position;
-      if (std::is_gt(order) || (std::is_eq(order) && candidacy.must_win_ties && name < candidacy.name)) {
+      if (std::is_gt(order) ||
+          (std::is_eq(order) && candidacy.must_win_ties && report.may_lead && name < candidacy.name)) {
         ranking = make_error(ErrorCode::unavailable, "{} has at least as much WAL", name);
       }
       ++compared_count;
@@ -66,6 +65,14 @@ Status check_promotion(const Candidacy& candidacy) {
       ErrorCode::unavailable,
       "waiting for all {} members: {} have reported their position, and {} have caught up since starting{}",
       candidacy.member_count, compared_count, caught_up_count, error_detail);
+}
+
+}  // namespace
+
+Status check_promotion(const Candidacy& candidacy) {
+  FTA_TRY(check_position(candidacy));
+  if (candidacy.reports.at(candidacy.name).may_lead) return {};
+  return make_error(ErrorCode::unavailable, "waiting for the comparison of the members");
 }
 
 }  // namespace fta::cluster

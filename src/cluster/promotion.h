@@ -31,12 +31,13 @@ struct MemberReport {
   std::optional<WalState> wal;  // Empty if PostgreSQL does not answer.
   bool is_empty = false;        // It has no data directory.
   bool is_caught_up = false;    // It has caught up with a primary since it started, so its disk is not an old one.
+  bool may_lead = false;        // It is verified, and does not yield to another member.
   // If PostgreSQL has failed to open: no commit that this member confirmed is after this position.
   std::optional<WalPosition> wal_end;
   // The last promotion that it approved.
   int64_t reserved_timeline = 0;
   std::string reserved_for;
-  FTA_FIELDS(MemberReport, wal, is_empty, is_caught_up, wal_end, reserved_timeline, reserved_for)
+  FTA_FIELDS(MemberReport, wal, is_empty, is_caught_up, may_lead, wal_end, reserved_timeline, reserved_for)
 };
 
 struct Candidacy {
@@ -48,8 +49,9 @@ struct Candidacy {
   bool must_win_ties = false;                   // Of two equal members only the one with the lower name passes.
 };
 
-// Succeeds if the candidate has every acknowledged commit, provided that at most one member has lost data, and if no
-// absent member can have started the timeline that the candidate would start. The error gives the reason.
+// Succeeds if the candidate is verified and has every acknowledged commit, provided that at most one member has lost
+// data, and if no absent member can have started the timeline that the candidate would start. The error gives the
+// reason.
 Status check_promotion(const Candidacy& candidacy);
 
 }  // namespace fta::cluster

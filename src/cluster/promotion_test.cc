@@ -6,7 +6,9 @@ namespace fta::cluster {
 namespace {
 
 MemberReport make_standby(int64_t timeline, int64_t lsn, bool is_caught_up) {
-  return {.wal = WalState{.timeline = timeline, .lsn = lsn, .is_replay_idle = true}, .is_caught_up = is_caught_up};
+  return {.wal = WalState{.timeline = timeline, .lsn = lsn, .is_replay_idle = true},
+          .is_caught_up = is_caught_up,
+          .may_lead = true};
 }
 
 // The candidate is "b".
@@ -21,6 +23,15 @@ TEST(Promotion, RestartedMemberNeedsAllPeers) {
   EXPECT_FALSE(check_promotion(candidacy));
   candidacy.reports["c"] = {.is_empty = true};
   EXPECT_TRUE(check_promotion(candidacy));
+}
+
+TEST(Promotion, UnverifiedMemberNeitherLeadsNorWinsATie) {
+  Candidacy candidacy = make_candidacy({{"a", make_standby(2, 10, true)}, {"b", make_standby(2, 10, true)}});
+  candidacy.must_win_ties = true;
+  candidacy.reports["a"].may_lead = false;
+  EXPECT_TRUE(check_promotion(candidacy));
+  candidacy.reports["b"].may_lead = false;
+  EXPECT_FALSE(check_promotion(candidacy));
 }
 
 TEST(Promotion, TimelineOutranksLsn) {

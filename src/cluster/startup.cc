@@ -45,12 +45,13 @@ Result<HostPlan> plan_inventory_host(const UpOptions& options) {
   FTA_TRY(apply_overrides(plan.config.settings, options));
   FTA_TRY(complete_topology(plan.config));
   // The default storage class is created with the catalog, so another value would be ignored.
-  if (const auto previous = read_cluster_config(plan.directory);
-      previous && previous->settings.tape_copies != plan.config.settings.tape_copies) {
+  const auto previous = read_cluster_config(plan.directory);
+  if (previous && previous->settings.tape_copies != plan.config.settings.tape_copies) {
     return make_error(ErrorCode::invalid_argument,
                       "tape_copies of an existing cluster cannot change from {} to {}; see `fta class define`",
                       previous->settings.tape_copies, plan.config.settings.tape_copies);
   }
+  if (previous) FTA_TRY(check_positional_defaults(plan, *previous));
   return plan;
 }
 
@@ -191,7 +192,8 @@ class Startup {
         return make_error(ErrorCode::internal, "{}: {}. {}", name, state.message, read_log_excerpt(**node));
       }
       has_primary |= state.is_primary;
-      messages += fmt::format("; {}: {}", name, state.message);
+      messages += fmt::format("; {}: {}", name,
+                              state.verification.damage.empty() ? state.message : describe_finding(state.verification));
     }
     if (!has_primary) {
       return make_error(ErrorCode::unavailable, "the catalog has no primary; {} members answer{}", states.size(),
@@ -199,9 +201,11 @@ class Startup {
     }
     for (const NodeConfig& node : members_.get_nodes()) {
       const auto state = states.find(node.name);
-      if (!needs_redundancy || (state != states.end() && state->second.is_current)) continue;
+      if (!needs_redundancy ||
+          (state != states.end() && state->second.is_current && has_finished_verification(node.name, states)))
+        continue;
       return make_error(ErrorCode::unavailable, "catalog member {} {}", node.name,
-                        state == states.end() ? "does not answer" : "has not caught up");
+                        state == states.end() ? "does not answer" : "has not caught up or is not verified");
     }
     return {};
   }
@@ -211,6 +215,7 @@ class Startup {
     const auto primary = std::ranges::find_if(states, [](const auto& entry) { return entry.second.is_primary; });
     if (primary == states.end()) return make_error(ErrorCode::unavailable, "the catalog has no primary");
     for (const NodeConfig& node : members_.get_backup_nodes()) {
+      if (node.is_implicit) continue;  // During a rolling upgrade, its host can still lack it.
       const std::string sql = fmt::format(
           "SELECT state FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid WHERE slot_name = '{}'",
           get_slot_name(node));
@@ -248,7 +253,10 @@ class Startup {
   }
 
   Status check_health(const NodeConfig& node) const {
-    const auto response = client_.send({.url = get_node_url(host_.get_config(), node) + "/healthz", .io_timeout_s = 2});
+    const auto response = client_.send(
+        {.url = get_node_url(host_.get_config(), node) + "/healthz" +
+                http::format_query({{"cluster_id", host_.get_config().cluster_id}, {"node_name", node.name}}),
+         .io_timeout_s = 2});
     if (response && response->is_success()) return {};
     return make_error(ErrorCode::unavailable, "{}: {}", node.name,
                       response ? response->body : response.error().message);

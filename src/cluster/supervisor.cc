@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "auth/crypto.h"
+#include "catalog_member/server_log.h"
 #include "cluster/election.h"
 #include "cluster/etcd_member.h"
 #include "cluster/member_process.h"
@@ -13,7 +14,6 @@
 #include "cluster/ports.h"
 #include "cluster/process.h"
 #include "cluster/stall_detector.h"
-#include "cluster/table_lengths.h"
 #include "common/clock.h"
 #include "http/server.h"
 
@@ -30,6 +30,25 @@ constexpr int kRebuildStallCount = 2;  // The first stall only restarts the memb
 constexpr int kMaxDeferredStallCount = 4;
 constexpr const char* kSystemIdLabel = "Database system identifier";
 
+using catalog_member::CopyStatus;
+
+catalog_member::VerifierOptions make_verifier_options(const Members& members, const NodeConfig& node,
+                                                      const MemberDirectory& directory) {
+  catalog_member::VerifierOptions options{.name = node.name,
+                                          .data_directory = directory.get_path(Postgresql::kDataDirectory),
+                                          .interval_s = members.get_settings().catalog_verify_interval_s};
+  for (const NodeConfig& member : members.get_nodes()) {
+    options.members[member.name] = make_superuser_parameters(members, member);
+    options.members[member.name]["dbname"] = "fta";
+  }
+  options.get_peer_states = [&members] {
+    catalog_member::PeerStates states;
+    for (const auto& [name, state] : members.get_states()) states[name] = state.verification;
+    return states;
+  };
+  return options;
+}
+
 class Supervisor {
  public:
   Supervisor(const Members& members, const NodeConfig& node, const MemberDirectory& directory)
@@ -38,7 +57,8 @@ class Supervisor {
         directory_(directory),
         postgresql_(members, node, directory),
         etcd_(members, node, directory),
-        election_(members, node, postgresql_, etcd_.get_client()),
+        verifier_(make_verifier_options(members, node, directory)),
+        election_(members, node, postgresql_, etcd_.get_client(), verifier_),
         // After a refused promotion, Patroni waits for the lifetime of the leader key.
         stall_detector_(std::max(kMinStallTimeoutS, 2 * members.get_settings().catalog_leader_ttl_s)) {}
 
@@ -51,6 +71,7 @@ class Supervisor {
   Status prepare_etcd_keys();
   Status monitor_member(const std::stop_token& stop);
   Status reconcile_with_leader(const EtcdEntry& leader, const EtcdEntry& sync_entry);
+  Status replace_damaged_copy(const NodeConfig& primary);
   Status follow_primary(const NodeConfig& primary, const std::optional<WalState>& own);
   Status run_election(const EtcdEntry& sync_entry, const std::optional<WalState>& own, bool has_sync_standby);
   Status check_progress(bool is_in_expected_state, const std::optional<WalState>& own, std::string_view problem);
@@ -64,6 +85,8 @@ class Supervisor {
   const MemberDirectory& directory_;
   Postgresql postgresql_;
   EtcdMember etcd_;
+  catalog_member::Verifier verifier_;
+  std::unique_ptr<catalog_member::ServerLog> server_log_;
   Election election_;
   StallDetector stall_detector_;
   pid_t patroni_pid_ = 0;
@@ -91,6 +114,9 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
     election_.record_reservation(FTA_TRY(parse_json<TimelineReservation>(body)));
   } else if (path == "/force") {
     election_.request_forced_promotion();
+    verifier_.ignore_absent_members();
+  } else if (path == "/trust") {
+    verifier_.trust_member(FTA_TRY(parse_json<std::string>(body)));
   } else if (path != "/state") {
     return make_error(ErrorCode::not_found, "unknown path");
   }
@@ -98,6 +124,7 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
   update_state([&](const MemberState& current) { state = current; });
   if (get_monotonic_s() > checked_at_s_ + kStateLifetimeS) state.is_primary = state.is_current = false;
   state.etcd = etcd_.get_state();
+  state.verification = verifier_.get_state();
   return exchange.respond_json(state);
 }
 
@@ -114,6 +141,7 @@ void Supervisor::set_message(const std::string& message) {
 
 Status Supervisor::supervise_member(const std::stop_token& stop) {
   FTA_TRY(postgresql_.check_version());
+  server_log_ = FTA_TRY(catalog_member::ServerLog::start(verifier_));
   const ProcessTag tag = get_own_tag();
   do {
     const Error error = run_programs(stop).error();
@@ -127,11 +155,14 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
     const pid_t etcd_pid = stop.stop_requested() ? 0 : etcd_.get_usable_pid();
     FTA_TRY(kill_processes_except({tag}, etcd_pid));
     if (etcd_pid == 0) etcd_.reset();
+    const bool has_stalled = stall_detector_.get_stall_count() > 0;
+    verifier_.set_situation(has_stalled ? CopyStatus::absent : CopyStatus::behind, false, false);
     const bool is_transient = error.code == ErrorCode::unavailable || error.code == ErrorCode::timeout;
     update_state([&](MemberState& state) {
-      state = {.failure_count = state.failure_count + (is_transient ? 0 : 1),
-               .stall_count = stall_detector_.get_stall_count(),
-               .message = error.message};
+      state.is_primary = state.is_protected = state.is_current = false;
+      state.failure_count += is_transient ? 0 : 1;
+      state.stall_count = stall_detector_.get_stall_count();
+      state.message = error.message;
     });
   } while (sleep_for(0.3, stop));
   return {};
@@ -139,11 +170,11 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
 
 // Always ends with an error.
 Status Supervisor::run_programs(const std::stop_token& stop) {
-  Status recovery = postgresql_.start();
+  Status recovery = postgresql_.start(server_log_->get_descriptor());
   if (postgresql_.is_empty()) election_.set_caught_up(false);
   const bool has_etcd = etcd_.get_usable_pid() != 0;
   FTA_TRY(has_etcd ? etcd_.check_health(etcd_.get_client().get("leader").has_value()) : etcd_.start(stop));
-  if (FTA_TRY(initialize_if_all_empty())) recovery = postgresql_.start();
+  if (FTA_TRY(initialize_if_all_empty())) recovery = postgresql_.start(server_log_->get_descriptor());
   if (!has_etcd) FTA_TRY(etcd_.wait_until_ready(stop));
   FTA_TRY(prepare_etcd_keys());
   if (recovery) {
@@ -160,7 +191,12 @@ Status Supervisor::run_programs(const std::stop_token& stop) {
     const std::string system_id = FTA_TRY(postgresql_.read_control_value(kSystemIdLabel));
     FTA_TRY(etcd_.get_client().compare_and_set({{"initialize", 0}}, "initialize", system_id));
   }
-  patroni_pid_ = FTA_TRY(start_patroni(members_, node_, directory_));
+  // A single member needs no nomination, and after a refused promotion Patroni would wait for the key's lifetime.
+  if (members_.get_nodes().size() == 1) verifier_.set_situation(CopyStatus::comparable, false, false);
+  while (members_.get_nodes().size() == 1 && !verifier_.get_state().is_verified) {
+    if (!sleep_for(kUnstableIntervalS, stop)) return make_error(ErrorCode::cancelled, "stopping");
+  }
+  patroni_pid_ = FTA_TRY(start_patroni(members_, node_, directory_, server_log_->get_descriptor()));
   return monitor_member(stop);
 }
 
@@ -225,14 +261,39 @@ Status Supervisor::reconcile_with_leader(const EtcdEntry& leader, const EtcdEntr
   if (primary == nullptr) return run_election(sync_entry, own, has_sync_standby);
   leader_seen_at_s_ = get_monotonic_s();
   set_message("");
+  election_.end_alignment();
+  update_state([&](const MemberState& state) {
+    const CopyStatus status = state.is_current ? CopyStatus::comparable : CopyStatus::behind;
+    verifier_.set_situation(postgresql_.is_empty() ? CopyStatus::absent : status, state.is_primary, true);
+  });
+  FTA_TRY(replace_damaged_copy(*primary));
   if (primary->name != node_.name) return follow_primary(*primary, own);
   return check_progress(own && own->is_primary, own, "it has the leader key, but is not a primary that answers");
+}
+
+// A damaged member still confirms commits and supplies WAL, so it stays until enough verified members can do without
+// it: one to lead, and for its data to be discarded, one more to confirm commits. Fails if the member must restart.
+Status Supervisor::replace_damaged_copy(const NodeConfig& primary) {
+  if (verifier_.get_state().damage.empty()) return {};
+  auto states = members_.get_states();
+  std::erase_if(states,
+                [](const auto& entry) { return !entry.second.is_current || !entry.second.verification.is_verified; });
+  if (primary.name == node_.name) {
+    return states.empty() ? Status() : make_error(ErrorCode::unavailable, "a damaged member must not lead");
+  }
+  if (!states.contains(primary.name) || !members_.is_majority(states.size())) return {};
+  spdlog::warn("discarding the damaged data, to clone {}", primary.name);
+  FTA_TRY(kill_processes_except({get_own_tag()}, etcd_.get_usable_pid()));
+  election_.set_caught_up(false);
+  FTA_TRY(postgresql_.discard_data());
+  return make_error(ErrorCode::unavailable, "the damaged data was discarded");
 }
 
 Status Supervisor::run_election(const EtcdEntry& sync_entry, const std::optional<WalState>& own,
                                 bool has_sync_standby) {
   if (FTA_TRY(initialize_if_all_empty())) return make_error(ErrorCode::unavailable, "the database is new");
   if (has_sync_standby && get_monotonic_s() < leader_seen_at_s_ + kSynchronousStandbyPriorityS) return {};
+  verifier_.set_situation(election_.align_with_highest_member(), false, false);
   const Status nomination = members_.get_nodes().size() == 1 ? Status() : election_.nominate_self(sync_entry);
   if (nomination) return check_progress(false, own, "Patroni does not take the leader key");
   set_message("not leading: " + nomination.error().message);
@@ -299,6 +360,7 @@ Result<const NodeConfig*> Supervisor::find_other_primary() {
 // up, or can be another catalog's (R7).
 bool Supervisor::can_discard_data(const NodeConfig& primary) {
   for (const auto& [name, state] : members_.get_states()) {
+    if (name == primary.name && !describe_finding(state.verification).empty()) return false;
     const bool is_catching_up =
         name != node_.name && name != primary.name && !state.is_current && state.stall_count == 0;
     if (is_catching_up && stall_detector_.get_stall_count() < kMaxDeferredStallCount) return false;
@@ -325,7 +387,6 @@ Status run_catalog_member(const std::filesystem::path& config_path, const std::s
 
   const Members members(config, std::move(secrets));
   Supervisor supervisor(members, *node, directory);
-  const std::jthread length_recorder = start_table_length_recorder(members, *node, directory);
   const auto server =
       FTA_TRY(http::Server::start({.listen_address = node->listen_address,
                                    .port = node->port + kSupervisorPort,

@@ -50,6 +50,12 @@ class Catalog(harness.Cluster):
         self.wait_until_redundant()
         return other
 
+    def make_primary(self, name):
+        self.make_synchronous_standby(name)
+        self.kill(primary := self.wait_for_leader("catalog"))
+        assert self.wait_for_leader("catalog", excluded_name=primary) == name
+        self.start(primary)
+
     def query_as_superuser(self, sql, name=None):
         password = json.loads((self.directory / "secrets/secrets.json").read_text())["superuser_password"]
         with contextlib.closing(self.connect_to_catalog(name, user="postgres", password=password)) as connection:

@@ -94,6 +94,10 @@ FROM name_disputes HAVING count(*) > 0;
 CREATE FUNCTION refresh_name_disputes() RETURNS TABLE (disputed_id bigint, cause text) LANGUAGE plpgsql
 SET enable_seqscan = on SET enable_hashjoin = on SET enable_mergejoin = on SET enable_nestloop = off AS $$
 BEGIN
+  IF pg_is_in_recovery() THEN  -- A sole copy is checked before it may lead.
+    RETURN QUERY SELECT entry_id, detail COLLATE "default" FROM name_disagreements;
+    RETURN;
+  END IF;
   RETURN QUERY
   WITH causes AS (SELECT entry_id, string_agg(detail, '; ') detail FROM name_disagreements GROUP BY entry_id),
   added AS (INSERT INTO name_disputes SELECT entry_id, false FROM causes ORDER BY 1 ON CONFLICT DO NOTHING),

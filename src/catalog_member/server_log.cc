@@ -1,0 +1,48 @@
+#include "catalog_member/server_log.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <ext/stdio_filebuf.h>
+#include <iostream>
+
+namespace fta::catalog_member {
+
+LogFinding classify_log_line(std::string_view line) {
+  // The SQLSTATEs are data_corrupted, index_corrupted, io_error and undefined_file.
+  const bool is_corrupt = line.starts_with("XX001 ");
+  const bool is_io_error = line.starts_with("58030 ");
+  if (!is_corrupt && !is_io_error && !line.starts_with("XX002 ") && !line.starts_with("58P01 ")) {
+    return LogFinding::none;
+  }
+  constexpr std::string_view kSeverityEnd = ":  ";
+  const size_t offset = line.find(kSeverityEnd);
+  const std::string_view message = offset == line.npos ? "" : line.substr(offset + kSeverityEnd.size());
+  const bool has_wrong_checksum =
+      message.starts_with("invalid page in block") || message.starts_with("checksum verification failure");
+  const bool is_damage =
+      (is_corrupt && has_wrong_checksum) || (is_io_error && message.starts_with("could not read block"));
+  return is_damage ? LogFinding::damage : LogFinding::suspicion;
+}
+
+Result<std::unique_ptr<ServerLog>> ServerLog::start(Verifier& verifier) {
+  int descriptors[2];
+  if (::pipe2(descriptors, O_CLOEXEC) != 0) return make_system_error("pipe", "for PostgreSQL's log");
+  std::unique_ptr<ServerLog> log(new ServerLog);
+  log->write_descriptor_ = descriptors[1];
+  log->reader_ = std::jthread([&verifier, read_descriptor = descriptors[0]] {
+    __gnu_cxx::stdio_filebuf<char> buffer(read_descriptor, std::ios::in);
+    std::istream stream(&buffer);
+    for (std::string line; std::getline(stream, line);) {
+      std::cerr << line + '\n';
+      const LogFinding finding = classify_log_line(line);
+      if (finding == LogFinding::damage) verifier.record_damage(line.substr(line.find("] ") + 2));
+      if (finding == LogFinding::suspicion) verifier.request_pass();
+    }
+  });
+  return log;
+}
+
+ServerLog::~ServerLog() { ::close(write_descriptor_); }
+
+}  // namespace fta::catalog_member

@@ -1,0 +1,39 @@
+// Forwards PostgreSQL's log to standard error, and finds the reports of damage in it.
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "catalog_member/verifier.h"
+
+namespace fta::catalog_member {
+
+// The value of log_line_prefix. PostgreSQL indents the further lines of a message, so user text cannot imitate it.
+inline constexpr const char* kLogLinePrefix = "%e %m [%p] ";
+
+enum class LogFinding {
+  none,
+  suspicion,  // A corruption or I/O error, which a concurrent change of the schema can cause too.
+  damage,     // A page with a wrong checksum, or one that the disk cannot read.
+};
+
+LogFinding classify_log_line(std::string_view line);
+
+class ServerLog {
+ public:
+  // `verifier` must outlive the result.
+  static Result<std::unique_ptr<ServerLog>> start(Verifier& verifier);
+  // Precondition: the processes that inherited the descriptor have exited.
+  ~ServerLog();
+
+  // To become the server's standard error.
+  int get_descriptor() const { return write_descriptor_; }
+
+ private:
+  ServerLog() = default;
+
+  int write_descriptor_ = -1;
+  std::jthread reader_;
+};
+
+}  // namespace fta::catalog_member

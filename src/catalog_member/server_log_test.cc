@@ -1,0 +1,25 @@
+#include "catalog_member/server_log.h"
+
+#include <gtest/gtest.h>
+
+namespace fta::catalog_member {
+namespace {
+
+LogFinding classify_message(const std::string& sql_state, const std::string& message) {
+  return classify_log_line(sql_state + " 2027-01-08 19:20:01.123 UTC [42] " + message);
+}
+
+TEST(ServerLog, OnlyAnUnreadablePageProvesDamage) {
+  EXPECT_EQ(classify_message("XX001", "ERROR:  invalid page in block 3 of relation base/1/2"), LogFinding::damage);
+  EXPECT_EQ(classify_message("58030", "ERROR:  could not read block 3 in file \"base/1/2\""), LogFinding::damage);
+  EXPECT_EQ(classify_message("XX001", "ERROR:  missing chunk number 0 for toast value 7"), LogFinding::suspicion);
+  EXPECT_EQ(classify_message("40P01", "ERROR:  deadlock detected"), LogFinding::none);
+}
+
+TEST(ServerLog, UserTextIsNoReport) {
+  EXPECT_EQ(classify_message("P0001", "ERROR:  invalid page in block 3"), LogFinding::none);
+  EXPECT_EQ(classify_log_line("\tXX001 [42] ERROR:  invalid page in block 3"), LogFinding::none);
+}
+
+}  // namespace
+}  // namespace fta::catalog_member

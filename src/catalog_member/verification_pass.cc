@@ -1,0 +1,103 @@
+#include "catalog_member/verification_pass.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "catalog/connection.h"
+
+namespace fta::catalog_member {
+namespace {
+
+// Each comparable member starts as `agrees`. Standbys come first, to spare the primary.
+std::vector<PeerEvidence> list_peers(const PassPlan& plan) {
+  std::vector<PeerEvidence> peers;
+  for (const auto& [name, parameters] : plan.members) {
+    if (name == plan.name) continue;
+    if (!plan.peer_states.contains(name)) {
+      peers.push_back({name, name, false, plan.ignores_absent_members ? PeerResult::no_copy : PeerResult::unknown});
+      continue;
+    }
+    const VerificationState& state = plan.peer_states.at(name);
+    PeerEvidence peer{name, state.origin, state.is_verified};
+    if (state.copy_status == CopyStatus::comparable) peer.result = PeerResult::agrees;
+    if (state.copy_status == CopyStatus::absent || !state.damage.empty()) peer.result = PeerResult::no_copy;
+    peers.insert(state.is_primary ? peers.end() : peers.begin(), peer);
+  }
+  return peers;
+}
+
+// Returns the first violation of the audit's catalog checks, or "".
+Result<std::string> find_invariant_violation(ConnectionParameters parameters, const std::stop_token& stop) {
+  const catalog::AbandonCheck is_stopped = [&] { return stop.stop_requested(); };
+  parameters["options"] = "-c role=fta -c search_path=fta,public";
+  const auto connection = FTA_TRY(catalog::Connection::open(parameters, is_stopped));
+  if (FTA_TRY(connection->execute_sql("SELECT to_regproc('check_invariants')", {}, is_stopped)).empty()) return "";
+  return connection->execute_sql("SELECT check_invariants('{}')#>>'{violations,0}'", {}, is_stopped);
+}
+
+void compare_differing_peers(const PassPlan& plan, std::vector<PeerEvidence>& peers, const std::stop_token& stop) {
+  for (auto first = peers.begin(); first != peers.end(); ++first) {
+    for (auto second = std::next(first); second != peers.end(); ++second) {
+      if (first->result != PeerResult::differs || second->result != PeerResult::differs) continue;
+      if (judge_copy(plan.origin, peers) != Verdict::disputed) return;
+      const auto result =
+          compare_members(plan.members.at(first->name), plan.members.at(second->name), plan.options, stop);
+      if (result && !result->first_damage && !result->second_damage && result->difference.empty()) {
+        first->agreeing_origins.insert(second->origin);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+bool can_reach_verdict(const PassPlan& plan) { return judge_copy(plan.origin, list_peers(plan)) != Verdict::undecided; }
+
+bool can_confirm_independence(const PassPlan& plan) { return is_confirmed_independent(plan.origin, list_peers(plan)); }
+
+Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_token& stop) {
+  const ConnectionParameters& own = plan.members.at(plan.name);
+  PassOptions structure_options = plan.options;
+  structure_options.is_compared = true;
+  if (const auto damage = FTA_TRY(check_member_structure(own, structure_options, stop))) {
+    return PassOutcome{Verdict::damaged, *damage};
+  }
+  PassOutcome outcome;
+  std::vector<PeerEvidence> peers;
+  for (const PeerEvidence& listed_peer : list_peers(plan)) {
+    PeerEvidence& peer = peers.emplace_back(listed_peer);
+    if (peer.result != PeerResult::agrees) continue;
+    const Result<Comparison> comparison = compare_members(own, plan.members.at(peer.name), plan.options, stop);
+    if (!comparison) {
+      spdlog::info("the comparison with {} did not finish: {}", peer.name, comparison.error().message);
+      peer.result = PeerResult::unknown;
+    } else if (comparison->first_damage) {
+      return PassOutcome{Verdict::damaged, *comparison->first_damage};
+    } else if (comparison->second_damage) {
+      peer.result = PeerResult::no_copy;
+      outcome.differing_members.push_back(peer.name);
+    } else if (!comparison->difference.empty()) {
+      peer.result = PeerResult::differs;
+      outcome.differing_members.push_back(peer.name);
+      outcome.reason = fmt::format("it differs from {}: {}", peer.name, comparison->difference);
+      plan.on_difference(*comparison);
+    } else if (peer.origin != plan.origin) {
+      break;
+    }
+  }
+  compare_differing_peers(plan, peers, stop);
+  outcome.verdict = judge_copy(plan.origin, peers);
+  outcome.is_independent = is_confirmed_independent(plan.origin, peers);
+  if (outcome.verdict == Verdict::sole_copy) {
+    if (const auto damage = FTA_TRY(check_member_structure(own, plan.options, stop))) {
+      return PassOutcome{Verdict::damaged, *damage};
+    }
+    const std::string violation = FTA_TRY(find_invariant_violation(own, stop));
+    outcome.verdict = violation.empty() ? Verdict::intact : Verdict::damaged;
+    outcome.reason = "no other copy exists, and its rows are inconsistent: " + violation;
+  }
+  return outcome;
+}
+
+}  // namespace fta::catalog_member

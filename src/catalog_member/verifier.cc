@@ -1,0 +1,177 @@
+#include "catalog_member/verifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "catalog_member/copy_origin.h"
+#include "common/clock.h"
+
+namespace fta::catalog_member {
+namespace {
+
+constexpr double kUnverifiedPollIntervalS = 0.1;
+constexpr double kVerifiedPollIntervalS = 1;
+constexpr double kMinRepeatDelayS = 3;  // After a pass with a verdict. It is at least as long as that pass was.
+constexpr PassOptions kPeriodicPass{.thread_count = 1, .duty_cycle = 0.05};
+constexpr PassOptions kUrgentPass{.thread_count = 2};
+
+}  // namespace
+
+Verifier::Verifier(VerifierOptions options)
+    : options_(std::move(options)), publisher_(options_.members.at(options_.name)) {
+  watch_thread_ = std::jthread([this](const std::stop_token& stop) {
+    do {
+      watch_peers();
+    } while (sleep_for(get_state().is_verified ? kVerifiedPollIntervalS : kUnverifiedPollIntervalS, stop));
+  });
+  pass_thread_ = run_periodically(kUnverifiedPollIntervalS, [this](const auto& stop) { verify_if_due(stop); });
+}
+
+VerificationState Verifier::get_state() const {
+  const std::lock_guard lock(mutex_);
+  // After a clone or a rewind, state_ describes the previous copy until plan_pass has adopted the new one.
+  if (read_copy_origin(options_.data_directory).owner != options_.name || state_.origin.empty()) {
+    return {state_.copy_status == CopyStatus::absent ? CopyStatus::absent : CopyStatus::behind};
+  }
+  VerificationState state = state_;
+  state.is_verified = verified_at_s_ && state.damage.empty();
+  if (state.is_verified) state.verified_age_s = get_monotonic_s() - *verified_at_s_;
+  return state;
+}
+
+void Verifier::set_situation(CopyStatus copy_status, bool is_primary, bool has_primary) {
+  const std::lock_guard lock(mutex_);
+  state_.copy_status = copy_status;
+  state_.is_primary = is_primary;
+  has_primary_ = has_primary;
+  if (has_primary) ignores_absent_members_ = false;
+}
+
+void Verifier::request_pass() {
+  const std::lock_guard lock(mutex_);
+  is_pass_requested_ = true;
+  periodic_pass_stop_.request_stop();
+}
+
+void Verifier::record_damage(const std::string& damage) {
+  const std::lock_guard lock(mutex_);
+  if (!state_.damage.empty()) return;
+  state_.damage = damage;
+  state_.dispute.clear();
+  state_.differing_members.clear();
+  spdlog::error("{}", describe_finding(state_));
+}
+
+void Verifier::trust_member(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  if (name == options_.name) {
+    spdlog::warn("an operator has declared this copy of the catalog correct");
+    verified_at_s_ = get_monotonic_s();
+    state_.damage.clear();
+    state_.dispute.clear();
+    disputed_ids_ = {};
+  } else if (std::ranges::count(state_.differing_members, name) > 0) {
+    lock.unlock();
+    record_damage(fmt::format("it differs from {}, which an operator has declared correct", name));
+  }
+}
+
+void Verifier::ignore_absent_members() {
+  const std::lock_guard lock(mutex_);
+  ignores_absent_members_ = true;
+}
+
+void Verifier::watch_peers() {
+  PeerStates states = options_.get_peer_states();
+  const VerificationState own = states[options_.name] = get_state();
+  for (const auto& [name, state] : states) {
+    if (std::ranges::count(state.differing_members, options_.name) > 0) request_pass();
+  }
+  std::unique_lock lock(mutex_);
+  peer_states_ = states;
+  const DisputedIds disputed_ids = disputed_ids_;
+  lock.unlock();
+  if (!own.is_primary) {
+    publisher_.reset();
+  } else if (const Status status = publisher_.publish_findings(states, disputed_ids); !status) {
+    spdlog::warn("the results of verification are not in the catalog yet: {}", status.error().message);
+  }
+}
+
+std::optional<PassPlan> Verifier::plan_pass() {
+  const std::lock_guard lock(mutex_);
+  if (state_.copy_status != CopyStatus::comparable) return {};
+  CopyOrigin record = read_copy_origin(options_.data_directory);
+  if (record.owner != options_.name) {
+    state_ = {state_.copy_status, state_.is_primary};
+    verified_at_s_.reset();
+    disputed_ids_ = {};
+    earliest_pass_at_s_ = 0;
+    record = {options_.name, record.origin.empty() ? options_.name : record.origin};
+    if (!write_copy_origin(options_.data_directory, record)) return {};
+  }
+  state_.origin = record.origin;
+  PassPlan plan{options_.name, state_.origin, options_.members, peer_states_, ignores_absent_members_};
+  const bool is_urgent = is_pass_requested_ || !verified_at_s_ || !state_.dispute.empty() ||
+                         (state_.origin != options_.name && can_confirm_independence(plan));
+  if (!state_.damage.empty() || get_monotonic_s() < (is_urgent ? earliest_pass_at_s_ : periodic_pass_at_s_)) return {};
+
+  plan.options = is_urgent ? kUrgentPass : kPeriodicPass;
+  if (!has_primary_ && is_urgent) plan.options.thread_count = static_cast<int>(std::thread::hardware_concurrency());
+  if (is_urgent && !is_pass_requested_ && !can_reach_verdict(plan)) return {};
+  is_pass_requested_ = false;
+  periodic_pass_stop_ = is_urgent ? std::stop_source(std::nostopstate) : std::stop_source();
+  return plan;
+}
+
+void Verifier::verify_if_due(const std::stop_token& stop) {
+  std::optional<PassPlan> plan = plan_pass();
+  if (!plan) return;
+  plan->on_difference = [this](const Comparison& comparison) {
+    request_pass();
+    const std::lock_guard lock(mutex_);
+    disputed_ids_.file_ids.insert(comparison.file_ids.begin(), comparison.file_ids.end());
+    disputed_ids_.tape_ids.insert(comparison.tape_ids.begin(), comparison.tape_ids.end());
+  };
+  // Only this thread assigns periodic_pass_stop_.
+  std::stop_source pass_stop = periodic_pass_stop_.stop_possible() ? periodic_pass_stop_ : std::stop_source();
+  const std::stop_callback forward_stop(stop, [&] { pass_stop.request_stop(); });
+  const double started_at_s = get_monotonic_s();
+  const Result<PassOutcome> outcome = run_verification_pass(*plan, pass_stop.get_token());
+  if (pass_stop.stop_requested()) return;
+  if (!outcome) {
+    spdlog::info("the verification did not finish: {}", outcome.error().message);
+    request_pass();
+    sleep_for(kVerifiedPollIntervalS, stop);
+  } else if (outcome->verdict == Verdict::damaged) {
+    record_damage(outcome->reason);
+  } else {
+    record_outcome(*outcome, started_at_s);
+  }
+}
+
+void Verifier::record_outcome(const PassOutcome& outcome, double started_at_s) {
+  const std::lock_guard lock(mutex_);
+  if (read_copy_origin(options_.data_directory).owner != options_.name || !state_.damage.empty()) return;
+  const double duration_s = get_monotonic_s() - started_at_s;
+  periodic_pass_at_s_ = get_monotonic_s() + options_.interval_s;
+  if (outcome.verdict == Verdict::undecided) return;
+  const bool is_first_verification = !verified_at_s_ && outcome.verdict == Verdict::intact;
+  if (!is_first_verification) earliest_pass_at_s_ = get_monotonic_s() + std::max(kMinRepeatDelayS, duration_s);
+  state_.differing_members = outcome.differing_members;
+  if (outcome.verdict == Verdict::disputed) {
+    if (std::exchange(state_.dispute, outcome.reason).empty()) spdlog::error("{}", describe_finding(state_));
+    return;
+  }
+  if (!verified_at_s_) spdlog::info("verified this copy of the catalog in {:.1f} s", duration_s);
+  verified_at_s_ = started_at_s;
+  state_.dispute.clear();
+  disputed_ids_ = {};
+  if (outcome.is_independent && state_.origin != options_.name &&
+      write_copy_origin(options_.data_directory, {options_.name, options_.name})) {
+    state_.origin = options_.name;
+  }
+}
+
+}  // namespace fta::catalog_member

@@ -1,0 +1,65 @@
+// Verifies one member's copy of the catalog against the other members, at its start and then periodically. It only
+// reports: the supervisor keeps an unverified member from leading, and replaces a damaged one.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "catalog_member/findings_publisher.h"
+#include "catalog_member/verification_pass.h"
+
+namespace fta::catalog_member {
+
+struct VerifierOptions {
+  std::string name;
+  std::filesystem::path data_directory;                 // PostgreSQL's.
+  std::map<std::string, ConnectionParameters> members;  // Including this one.
+  std::function<PeerStates()> get_peer_states;          // Of the members that answer.
+  double interval_s = 0;                                // Between periodic passes.
+};
+
+// Thread-safe. All state except the origin is in memory, so a restart forgets the verification.
+class Verifier {
+ public:
+  explicit Verifier(VerifierOptions options);
+
+  VerificationState get_state() const;
+
+  // Without a primary, nothing else uses the members, and a pass takes all cores.
+  void set_situation(CopyStatus copy_status, bool is_primary, bool has_primary);
+  void request_pass();
+  void record_damage(const std::string& damage);
+
+  // An operator's decision that the copy of `name` is correct.
+  void trust_member(const std::string& name);
+  // An operator's decision that the members that do not answer are lost. It lasts until there is a primary.
+  void ignore_absent_members();
+
+ private:
+  void watch_peers();
+  void verify_if_due(const std::stop_token& stop);
+  std::optional<PassPlan> plan_pass();
+  void record_outcome(const PassOutcome& outcome, double started_at_s);
+
+  const VerifierOptions options_;
+  FindingsPublisher publisher_;  // Only watch_peers uses it.
+
+  mutable std::mutex mutex_;
+  VerificationState state_;
+  PeerStates peer_states_;
+  DisputedIds disputed_ids_;
+  std::optional<double> verified_at_s_;
+  double periodic_pass_at_s_ = 0;
+  double earliest_pass_at_s_ = 0;
+  bool has_primary_ = false;
+  bool is_pass_requested_ = false;
+  bool ignores_absent_members_ = false;
+  std::stop_source periodic_pass_stop_;  // A requested pass replaces a periodic one, which is slower.
+
+  std::jthread watch_thread_;
+  std::jthread pass_thread_;
+};
+
+}  // namespace fta::catalog_member

@@ -1,0 +1,239 @@
+"""A damaged catalog member does not lead, raises an alarm and is cloned again."""
+
+import contextlib
+import json
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg2
+import pytest
+
+from catalog_harness import MEMBERS, Catalog, start_catalog
+from harness import wait_until
+from page_damage import PAGE_BYTES, evict_shared_buffers, load_member, write_checkpoint
+
+ROW_COUNT = 1000  # Five pages.
+
+
+@pytest.fixture
+def archive(cluster):
+    """A whole cluster, with the methods of Catalog."""
+    archive = Catalog(cluster.directory)
+    archive.wait_until_redundant()
+    return archive
+
+
+def get_member(cluster, name=None):
+    return load_member(cluster.directory, name or cluster.wait_for_leader("catalog"))
+
+
+def flush_member(cluster, name):
+    write_checkpoint(get_member(cluster), get_member(cluster, name))
+
+
+def write_files(cluster, directory, count):
+    contents = {f"{directory}/{index}": os.urandom(1000) for index in range(count)}
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(cluster.write_file, contents, contents.values()))
+    return contents
+
+
+def check_files(cluster, contents):
+    with ThreadPoolExecutor(8) as executor:
+        assert list(executor.map(cluster.read_file, contents)) == list(contents.values())
+    cluster.check_audit()
+
+
+def list_alarms(cluster):
+    return [f"{alarm['source']}: {alarm['message']}" for alarm in cluster.run_fta_json("status")["alarms"]]
+
+
+def fill_probe_table(catalog):
+    catalog.query_catalog("ALTER TABLE public.probe SET (autovacuum_enabled = off)")
+    catalog.query_catalog("INSERT INTO public.probe SELECT generate_series(%s, -1)", -ROW_COUNT)
+    catalog.acknowledged_ids.update(range(-ROW_COUNT, 0))
+
+
+def prepare_stale_page(catalog, name):
+    """Returns a function that undoes a delete on member `name`. Only a comparison can reveal that."""
+    catalog.query_catalog("CREATE TABLE public.unindexed WITH (autovacuum_enabled = off) AS SELECT 1 id")
+    catalog.query_catalog("VACUUM FREEZE public.unindexed")  # A hint bit would send the stale page to the standbys.
+    flush_member(catalog, name)
+    page, = get_member(catalog, name).list_table_pages("public.unindexed")
+    content = page.read()
+    catalog.query_catalog("DELETE FROM public.unindexed")
+    assert count_stale_rows(catalog, None) == 0
+    flush_member(catalog, name)
+    return lambda: page.write(content)
+
+
+def count_stale_rows(catalog, name):
+    return catalog.query_catalog("SELECT count(*) FROM public.unindexed", name=name)[0][0]
+
+
+def wait_until_independent(catalog):
+    """Waits until no member counts as a mere clone."""
+    for name in MEMBERS:
+        path = catalog.get_data_directory(name) / "postgresql/fta_origin.json"
+        wait_until(lambda: json.loads(path.read_text())["origin"] == name, 120, f"the confirmation of {name}")
+
+
+@pytest.mark.parametrize("table", ["files", "entries"])
+def test_member_with_a_zeroed_page_is_cloned_before_it_leads(archive, table):
+    archive.run_fta("drive", "down", "--all")
+    contents = write_files(archive, "/first", 300)
+    name = archive.get_roles()[2]
+    flush_member(archive, name)
+    page = get_member(archive, name).list_table_pages(table, "ctid > '(1,0)'")[0]
+    archive.query_as_superuser("VACUUM FREEZE")  # No later hint bit sends the intact page again.
+    flush_member(archive, name)
+    archive.kill(name)
+    page.fill_with_zeros()
+    archive.start(name)
+    archive.make_primary(name)
+    archive.query_as_superuser("VACUUM")
+    contents |= write_files(archive, "/second", 600)
+    check_files(archive, contents)
+
+
+def test_member_with_a_page_from_before_a_move_does_not_erase_the_moved_files(archive):
+    contents = write_files(archive, "/incoming/run", 10)
+    archive.wait_until_archived(list(contents))
+    name = archive.get_roles()[2]
+    flush_member(archive, name)
+    page, = get_member(archive, name).list_table_pages("entries")
+    stale_content = page.read()
+    assert archive.request("MOVE", "/incoming/run", headers={"Destination": "/run"}).ok
+    archive.query_as_superuser("VACUUM FREEZE")
+    flush_member(archive, name)
+    archive.kill(name)
+    page.write(stale_content)
+    archive.start(name)
+    archive.make_primary(name)
+    archive.run_fta("rm", "-r", "/incoming")
+    wait_until(lambda: archive.run_fta_json("status")["reclaim"]["pending_purges"] == 0)
+    check_files(archive, {path.removeprefix("/incoming"): content for path, content in contents.items()})
+
+
+def test_member_with_a_cleared_commit_bit_is_cloned_before_it_leads(catalog):
+    name = catalog.get_roles()[2]
+    fill_probe_table(catalog)
+    flush_member(catalog, name)
+    (transaction_id,), = catalog.query_catalog("INSERT INTO public.probe VALUES (-5000) RETURNING xmin::text::bigint")
+    catalog.acknowledged_ids.add(-5000)
+    flush_member(catalog, name)
+    catalog.kill(name)
+    get_member(catalog, name).locate_commit_bit(transaction_id).clear()
+    catalog.start(name)
+    catalog.make_primary(name)
+    catalog.check_rows()
+
+
+@pytest.mark.parametrize("truncated_length", [0, 2 * PAGE_BYTES + 100])
+def test_member_with_a_truncated_table_is_cloned_before_it_leads(catalog, truncated_length):
+    """The replay of the last row restores the file's length, with zeros."""
+    name = catalog.get_roles()[2]
+    fill_probe_table(catalog)
+    flush_member(catalog, name)
+    catalog.insert_rows(1)
+    catalog.wait_for_replay(name)
+    path = get_member(catalog, name).find_relation_path("public.probe")
+    catalog.kill(name)
+    os.truncate(path, truncated_length)
+    catalog.start(name)
+    catalog.make_primary(name)
+    catalog.check_rows()
+
+
+def test_no_member_leads_if_all_have_a_truncated_table(catalog):
+    fill_probe_table(catalog)
+    for name in MEMBERS:
+        flush_member(catalog, name)
+    paths = [get_member(catalog, name).find_relation_path("public.probe") for name in MEMBERS]
+    catalog.kill_all()
+    for path in paths:
+        os.truncate(path, PAGE_BYTES)
+    catalog.start(*MEMBERS)
+    wait_until(lambda: all("is damaged" in node["detail"] for node in catalog.get_nodes("catalog", True)))
+    catalog.check_no_primary()
+
+
+@pytest.mark.settings(catalog_shared_buffers_bytes="16MiB")
+def test_primary_that_reads_a_changed_byte_steps_down_and_is_cloned(archive):
+    contents = write_files(archive, "/data", 300)
+    archive.wait_until_archived(list(contents))
+    name = archive.wait_for_leader("catalog")
+    member = get_member(archive, name)
+    page = member.list_table_pages("files")[0]
+    archive.query_as_superuser("VACUUM FREEZE ANALYZE")
+    flush_member(archive, name)
+    evict_shared_buffers(member, member)
+    page.change_byte()
+    for path in contents:
+        response = archive.get(path)
+        assert response.content == contents[path] or response.json()["retryable"]
+    archive.wait_for_leader("catalog", excluded_name=name)
+    archive.wait_until_redundant()
+    assert "discarding the damaged data" in archive.read_log(name)
+    check_files(archive, contents)
+
+
+def test_damaged_member_with_the_most_wal_supplies_it_but_does_not_lead_after_a_cold_start(catalog):
+    wait_until_independent(catalog)
+    primary = catalog.wait_for_leader("catalog")
+    damage_page = prepare_stale_page(catalog, primary)
+    catalog.kill(*(set(MEMBERS) - {primary}))
+    get_member(catalog, primary).query("INSERT INTO public.probe VALUES (-1)")
+    catalog.kill(primary)
+    damage_page()
+    catalog.start(*MEMBERS)
+    assert catalog.wait_for_leader("catalog") != primary
+    catalog.wait_until_redundant()
+    catalog.check_recovery()
+    assert -1 in catalog.read_ids()
+    assert [count_stale_rows(catalog, name) for name in MEMBERS] == [0, 0, 0]
+
+
+@pytest.mark.parametrize("role_index", [0, 2], ids=["primary", "standby"])
+def test_periodic_pass_finds_damage_under_a_running_member(make_cluster, role_index):
+    catalog = start_catalog(make_cluster().directory, catalog_verify_interval_s=10)
+    wait_until_independent(catalog)
+    name = catalog.get_roles()[role_index]
+    damage_page = prepare_stale_page(catalog, name)
+    primary, member = get_member(catalog), get_member(catalog, name)
+    damage_page()
+
+    def is_discarded():
+        with contextlib.suppress(psycopg2.Error):
+            evict_shared_buffers(primary, member)
+        return "discarding the damaged data" in catalog.read_log(name)
+    wait_until(is_discarded, 180, interval_s=1)
+    catalog.wait_until_redundant()
+    catalog.check_recovery()
+    assert [count_stale_rows(catalog, name) for name in MEMBERS] == [0, 0, 0]
+
+
+@pytest.mark.settings(catalog_shared_buffers_bytes="16MiB", catalog_verify_interval_s=5)
+@pytest.mark.parametrize("arbiter", ["third_member", "operator"])
+def test_two_differing_members_keep_their_copies_until_the_dispute_is_decided(archive, arbiter):
+    wait_until_independent(archive)
+    primary, name, third = archive.get_roles()
+    damage_page = prepare_stale_page(archive, name)
+    archive.kill(third)
+    damage_page()
+
+    def is_damage_visible():
+        evict_shared_buffers(get_member(archive, primary), get_member(archive, name))
+        return count_stale_rows(archive, name) == 1
+    wait_until(is_damage_visible)
+    wait_until(lambda: sum("trust-member" in alarm for alarm in list_alarms(archive)) == 2, 180, interval_s=1)
+    time.sleep(5)
+    assert (count_stale_rows(archive, primary), count_stale_rows(archive, name)) == (0, 1)
+    if arbiter == "operator":
+        archive.run_fta("cluster", "trust-member", primary)
+        assert "is damaged" in archive.get_node(name, True)["detail"]
+    archive.start(third)
+    archive.wait_until_redundant()
+    assert [count_stale_rows(archive, name) for name in MEMBERS] == [0, 0, 0]
+    wait_until(lambda: list_alarms(archive) == [], description="the end of the alarms")
