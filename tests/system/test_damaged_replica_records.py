@@ -46,6 +46,25 @@ def test_zeroed_page_of_files_under_a_running_primary_unlinks_nothing(cluster):
     check_replicas_are_kept(cluster, replica_files, 2 * (300 - intact_count))
 
 
+def test_cleared_commit_bit_of_an_upload_unlinks_nothing(cluster):
+    cluster.run_fta("drive", "down", "--all")
+    cluster.kill(*cluster.get_node_names("scheduler"))
+    cluster.write_file("/file", b"content")
+    cluster.kill(*cluster.get_node_names("buffer"))
+    replica_files = list_replica_files(cluster)
+    member = load_member(cluster.directory, "catalog-0")
+    # A query of the row would set its hint bit.
+    (transaction_id,), = member.query(
+        "CREATE SCHEMA IF NOT EXISTS amcheck; CREATE EXTENSION IF NOT EXISTS pageinspect SCHEMA amcheck; "
+        "SELECT t_xmin::text::bigint FROM amcheck.heap_page_items(amcheck.get_raw_page('files', 0))")
+    write_checkpoint(member, member)
+    cluster.down()
+    member.locate_commit_bit(transaction_id).clear()
+    cluster.up()
+    assert cluster.query_catalog("TABLE files") == []
+    check_replicas_are_kept(cluster, replica_files, 2)
+
+
 def test_disputed_data_is_kept_until_the_dispute_ends(cluster):
     def set_disputes(file_ids):
         cluster.query_catalog("SELECT fta.execute_batch('set_disputes', jsonb_build_array(jsonb_build_object("
