@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 
+from damage_run import run_damage
 from fault_schedule import FaultSchedule
 from history import Record, Violation
 from seeded_run import run_seed
@@ -28,14 +29,15 @@ def can_create_namespaces() -> bool:
                                                 capture_output=True).returncode == 0
 
 
-def run_seed_in_subprocess(seed: int, options: argparse.Namespace, is_isolated: bool) -> Record:
-    directory = pathlib.Path(tempfile.mkdtemp(prefix=f"{options.prefix}{seed}-"))
+def run_in_subprocess(kind: str, seed: int, options: argparse.Namespace, is_isolated: bool) -> Record:
+    """`kind` is "seed" or "damage"."""
+    directory = pathlib.Path(tempfile.mkdtemp(prefix=f"{options.prefix}{kind}-{seed}-"))
     directory.chmod(0o755)
-    arguments = [seed, str(directory), options.duration_s, options.faults, not options.no_faults, is_isolated]
+    arguments = [kind, seed, str(directory), options.duration_s, options.faults, not options.no_faults, is_isolated]
     process = subprocess.run(["unshare", "--net"] * is_isolated + [sys.executable, __file__, "--run-seed",
                              json.dumps(arguments)], capture_output=True, text=True)
     result: Record = json.loads(process.stdout) if process.returncode == 0 else {
-        "faults": {}, "outcomes": {}, "truncations": {}, "violations": [["checker_error", process.stderr[-1500:]]]}
+        "faults": {}, "outcomes": {}, "violations": [["checker_error", process.stderr[-1500:]]]}
     if result["violations"] or options.keep:
         (directory / "result.json").write_text(json.dumps(result, indent=1))
         for path in [*directory.glob("catalog-*/catalog-*/etcd"), *directory.glob("*/*.old"),
@@ -43,7 +45,7 @@ def run_seed_in_subprocess(seed: int, options: argparse.Namespace, is_isolated: 
             shutil.rmtree(path)
     else:
         shutil.rmtree(directory)
-    print(f"seed {seed}: {sum(result['faults'].values())} faults, {sum(result['outcomes'].values())} operations, "
+    print(f"{kind} {seed}: {sum(result['faults'].values())} faults, {sum(result['outcomes'].values())} operations, "
           f"{len(result['violations'])} violations{f', kept in {directory}' * directory.exists()}\n" +
           format_violations([Violation(*violation) for violation in result["violations"]]), end="", flush=True)
     return result
@@ -56,27 +58,33 @@ def parse_seeds(text: str) -> list[int]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=parse_seeds, default=[1], help="such as 1-20 or 3,7")
-    parser.add_argument("--parallel", type=int, default=4, help="clusters at once; each takes about 1 GB of disk")
+    parser.add_argument("--seeds", type=parse_seeds, default=[], help="such as 1-20 or 3,7")
+    parser.add_argument("--damage-seeds", type=parse_seeds, default=[],
+                        help="of runs with damage under a running catalog member; 20 in a row have every kind")
+    parser.add_argument("--parallel", type=int, default=4, help="clusters at once; each takes about 1.5 GB of disk")
     parser.add_argument("--duration-s", type=float, default=120, help="of the faults in each seed")
     parser.add_argument("--faults", default="", metavar="REGEX", help="selects faults by name, such as catalog|cluster")
     parser.add_argument("--no-faults", action="store_true")
     parser.add_argument("--keep", action="store_true", help="also keeps the directories of passing seeds")
-    parser.add_argument("--prefix", default="fta-seed-", help="of the directories, in $TMPDIR")
+    parser.add_argument("--prefix", default="fta-", help="of the directories, in $TMPDIR")
     parser.add_argument("--run-seed", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.run_seed:
-        seed, directory, duration_s, fault_pattern, *arguments = options.run_seed
-        print(json.dumps(run_seed(seed, pathlib.Path(directory), FaultSchedule(duration_s, fault_pattern), *arguments)))
+        kind, seed, directory, duration_s, fault_pattern, has_faults, is_isolated = options.run_seed
+        print(json.dumps(run_damage(seed, pathlib.Path(directory), is_isolated) if kind == "damage" else run_seed(
+            seed, pathlib.Path(directory), FaultSchedule(duration_s, fault_pattern), has_faults, is_isolated)))
         return 0
+    runs = [("seed", seed) for seed in options.seeds] + [("damage", seed) for seed in options.damage_seeds]
+    if not runs:
+        parser.error("--seeds or --damage-seeds is required")
     if not (is_isolated := can_create_namespaces()):
         print("no partitions: they need root, network namespaces and nftables")
     with concurrent.futures.ThreadPoolExecutor(options.parallel) as pool:
-        results = list(pool.map(lambda seed: run_seed_in_subprocess(seed, options, is_isolated), options.seeds))
-    for name in ("outcomes", "faults", "truncations"):
+        results = list(pool.map(lambda run: run_in_subprocess(run[0], run[1], options, is_isolated), runs))
+    for name in ("outcomes", "faults", "truncations", "damaged members"):
         counts = collections.Counter[str]()
         for result in results:
-            counts.update(result[name])
+            counts.update(result.get(name, {}))
         print(f"{counts.total()} {name}: " + ", ".join(f"{kind}: {count}" for kind, count in sorted(counts.items())))
     failed_count = sum(bool(result["violations"]) for result in results)
     print(f"{failed_count} of {len(results)} seeds failed")

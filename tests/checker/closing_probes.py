@@ -2,11 +2,12 @@
 
 import json
 import random
+import shutil
 import time
 from typing import Iterator
 
 from final_checks import list_unsettled_values
-from final_state import observe_cluster, wait_until_settled
+from final_state import list_files, observe_cluster, wait_until_settled
 from history import Record, Violation, generate_content, hash_bytes, wait_until
 from injector import Injector
 from recording_client import create_json_request, has_status
@@ -81,6 +82,28 @@ def check_nodes_down(injector: Injector, generator: random.Random) -> Iterator[V
         wait_until_archived(injector, store_required_file(injector, generator))
     if not wait_until(lambda: has_alarms(False), 2 * STEP_TIMEOUT_S):
         yield Violation("wrong_alarms", f"{2 * STEP_TIMEOUT_S} s after the start of {member} and {node}: {alarms}")
+
+
+def check_restore(injector: Injector, generator: random.Random) -> Iterator[Violation]:
+    """Either backup node alone restores every name, also if its disk was unmounted during the run."""
+    client, cluster = injector.client, injector.cluster
+    members, (source, other) = cluster.list_nodes("catalog"), generator.sample(cluster.list_nodes("backup"), 2)
+
+    def list_file_ids() -> set[tuple[str, int]]:
+        return {(path, entry["file_id"]) for path, entry in list_files(client, "")}
+
+    with injector.kill_nodes([other]):
+        store_required_file(injector, generator)
+        expected_ids = list_file_ids()
+        with injector.kill_nodes([*members, source]):
+            for member in members:
+                shutil.rmtree(cluster.get_data_directory(member) / "postgresql")
+            member = generator.choice(members)
+            cluster.run_launcher(member, "restore-catalog", member, "--from", cluster.get_data_directory(source))
+    if not wait_until(client.fetch_status, 2 * STEP_TIMEOUT_S):
+        yield Violation("unavailable", f"no status {2 * STEP_TIMEOUT_S} s after a restore from {source}")
+    elif differences := expected_ids ^ list_file_ids():
+        yield Violation("restore_differs", f"after a restore from {source}: {sorted(differences)}")
 
 
 def check_pinned_replica(injector: Injector, generator: random.Random) -> Iterator[Violation]:

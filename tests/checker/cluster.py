@@ -30,6 +30,12 @@ def has_fault_points() -> bool:
     return b"write.before_commit" in (BIN_DIRECTORY / "ftad").read_bytes()
 
 
+@functools.cache
+def has_member_verification() -> bool:
+    """Release 0d23ab8 has none. It is the reference on which the damage to members must cause violations."""
+    return b"verified_age_s" in (BIN_DIRECTORY / "fta").read_bytes()
+
+
 class Cluster:
     """A cluster that `fta cluster up --dir DIRECTORY` has started. Node names have the form ROLE-INDEX."""
 

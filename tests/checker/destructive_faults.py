@@ -11,10 +11,12 @@ from cluster import Cluster
 from final_checks import LABEL_BYTES
 from history import wait_until
 from injector import Injector
+from member_damage import STRUCTURES, change_byte_under_member, damage_stopped_member
 from node_state import CATALOG_DETAILS
 from simulated_cluster import LIBRARIES, NODE_HOSTS, SimulatedCluster
 from storage import flip_bit, list_replica_paths, restore_snapshot, take_snapshot
 from tape_truncation import OLD_COPY_SCOPES, restore_copy_after_truncations
+from unmounted_disks import DISK_ROLES, start_without_disks
 
 # Transient faults continue during a repair.
 REPAIR_TIMEOUT_S = 150
@@ -47,6 +49,8 @@ def replace_disk(role: str, age: str, injector: Injector, generator: random.Rand
                 else:
                     shutil.rmtree(directory)
                     directory.mkdir()
+            if age == "empty" and role != "catalog":
+                cluster.run_launcher(nodes[0], "replace-disk", library or nodes[0])
     return fault_id
 
 
@@ -149,4 +153,8 @@ def list_destructive_faults(cluster: Cluster) -> dict[str, Callable[[Injector, r
         faults |= {point: functools.partial(corrupt_at_point, role, point) for role, point in [
             ("buffer", "disk.read_error"), ("tape", "drive.read_error"), ("tape", "drive.corrupt_read"),
             ("tape", "drive.corrupt_write")]}
+        faults |= {f"unmounted_{role}": functools.partial(start_without_disks, cluster, role) for role in DISK_ROLES}
+        faults |= {f"damaged_catalog_{structure}": functools.partial(damage_stopped_member, structure)
+                   for structure in STRUCTURES}
+        faults["damaged_catalog_running"] = change_byte_under_member
     return faults

@@ -49,7 +49,10 @@ def inject_transient_faults(injector: Injector, schedule: FaultSchedule, thread_
 def inject_destructive_faults(injector: Injector, schedule: FaultSchedule) -> None:
     seed, faults = f"destructive {injector.workload.seed}", list_destructive_faults(injector.cluster)
     deadline_s = time.monotonic() + schedule.destructive_fraction * schedule.duration_s
-    for index, name in enumerate(draw_from_shuffled(random.Random(seed), schedule.select_faults(list(faults)))):
+    names = schedule.select_faults(list(faults))
+    # Each of these names stands for many variants.
+    names += [name for name in names if name.startswith(("damaged_catalog", "unmounted"))]
+    for index, name in enumerate(draw_from_shuffled(random.Random(seed), names)):
         time.sleep(1)
         if not injector.wait_until_fault_allowed() or time.monotonic() > deadline_s:
             return

@@ -176,8 +176,9 @@ def check_archived_claims(history: list[Record], versions: Versions) -> Iterator
     faults = select_events(history, "fault") + select_events(history, "repaired")
     for probe in select_events(history, "archive_probe"):
         entry = probe["entry"]
-        damaged = {fault["library"] for fault in list_unrepaired_faults(faults, probe["start_s"], probe["time_s"])
-                   if fault.get("library")}  # "*" stands for any library.
+        unrepaired_faults = list_unrepaired_faults(faults, probe["start_s"], probe["time_s"])
+        damaged = {fault["library"] for fault in unrepaired_faults if fault.get("library")}  # "*" is any library.
+        unreadable = damaged.union(*(fault.get("unmounted_libraries", []) for fault in unrepaired_faults))
         is_archived = entry["locality"].upper() in ARCHIVED_LOCALITIES or (
             probe["locality"] in ARCHIVED_LOCALITIES and not damaged)
         libraries = {copy["library"] for copy in entry["tape_copies"] if copy["is_healthy"]}
@@ -185,7 +186,7 @@ def check_archived_claims(history: list[Record], versions: Versions) -> Iterator
             yield Violation("archived_without_copies", str(probe))
         hashes = {hash_bytes(generate_content(put)) for put in versions.list_puts(entry["file_id"])}
         for copy in probe["parsed_copies"]:
-            if copy["is_healthy"] and copy["library"] not in damaged and (
+            if copy["is_healthy"] and copy["library"] not in unreadable and (
                     copy["segment"].get("file_id") != entry["file_id"] or copy["segment"]["sha1"] not in hashes):
                 yield Violation("copy_not_on_tape", f"file {entry['file_id']} at time {probe['time_s']}: {copy}")
 
@@ -233,12 +234,22 @@ def check_full_pool_alarms(history: list[Record]) -> Iterator[Violation]:
                 yield Violation("wrong_alarms", f"no status says that {pool['name']} has no scratch tape")
 
 
+def check_safety(history: list[Record], versions: Versions) -> list[Violation]:
+    """The checks that hold even while the catalog's primary reads a damaged page."""
+    return [*(Violation(record["kind"], record["detail"]) for record in select_events(history, "violation")),
+            *check_bytes(history, versions), *check_evictions(history), *check_windows(history),
+            *check_disk_usage(history)]
+
+
+def check_records(history: list[Record], versions: Versions) -> list[Violation]:
+    """The checks of single answers and observations that depend on the catalog's rows."""
+    return [*check_refusals(history), *check_idempotency(history), *check_archived_claims(history, versions),
+            *check_pins(history), *check_losses(history), *check_full_pool_alarms(history),
+            *check_buffer_full_refusals(history), *check_reclaim_deadline(history, versions)]
+
+
 def check_history(history: list[Record], summaries: list[Record]) -> list[Violation]:
     """`summaries` describe storage and nodes, and must cover every machine; none skips those checks."""
     versions = Versions(history)
-    return [*(Violation(record["kind"], record["detail"]) for record in select_events(history, "violation")),
-            *check_linearizability(history, versions), *check_bytes(history, versions), *check_refusals(history),
-            *check_idempotency(history), *check_evictions(history), *check_archived_claims(history, versions),
-            *check_pins(history), *check_windows(history), *check_losses(history), *check_disk_usage(history),
-            *check_full_pool_alarms(history), *check_buffer_full_refusals(history),
-            *check_reclaim_deadline(history, versions), *check_final_state(history, versions, summaries)]
+    return [*check_safety(history, versions), *check_linearizability(history, versions),
+            *check_records(history, versions), *check_final_state(history, versions, summaries)]

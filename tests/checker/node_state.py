@@ -4,9 +4,10 @@ serve, so a member that never rejoins is visible only on its own machine."""
 import json
 import pathlib
 import re
+import time
 from typing import Iterable, Iterator
 
-from cluster import BIN_DIRECTORY, run_command
+from cluster import BIN_DIRECTORY, has_member_verification, run_command
 from history import Record, Violation
 
 CATALOG_DETAILS = ["primary", "standby", "standby"]
@@ -21,6 +22,12 @@ def describe_nodes(launcher_directories: Iterable[pathlib.Path]) -> list[Record]
 def is_recovered(node: Record) -> bool:
     return bool(node["pid"]) and not node["is_paused"] and (
         node["role"] != "catalog" or node["detail"] in CATALOG_DETAILS)
+
+
+def is_verified_since(member: Record, start_s: float) -> bool:
+    """Returns whether `member`, as just described, has caught up and had a clean pass that began after `start_s`."""
+    return is_recovered(member) and (not has_member_verification() or (
+        member["verified_age_s"] is not None and member["verified_age_s"] < time.monotonic() - start_s))
 
 
 def list_fatal_log_lines(launcher_directories: Iterable[pathlib.Path]) -> list[str]:

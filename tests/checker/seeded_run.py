@@ -8,7 +8,7 @@ import time
 from typing import Callable, Iterable
 
 from closing_probes import (ProbeFailure, check_delete_under_fast_clock, check_nodes_down, check_pinned_replica,
-                            check_stale_writer)
+                            check_restore, check_stale_writer)
 from cluster import Cluster, has_fault_points
 from fake_clocks import FAKETIME_LIBRARIES
 from fault_schedule import FaultSchedule, run_workload
@@ -85,6 +85,12 @@ def count_faults(history: list[Record]) -> dict[str, int]:
                                if fault["fault_id"] not in unreached_ids)
 
 
+def count_events(history: list[Record]) -> dict[str, dict[str, int]]:
+    return {"faults": count_faults(history), "outcomes": count_outcomes(history),
+            "truncations": count_truncations(history), "damaged members": collections.Counter(
+                record["outcome"] for record in select_events(history, "member_damage"))}
+
+
 def finish_run(injector: Injector, timeout_s: float, reclaim_deadline_s: float) -> Record:
     """Records the final state, and returns the result. Leaves storage.json beside the history."""
     cluster, history_path = injector.cluster, injector.client.recorder.path
@@ -93,9 +99,7 @@ def finish_run(injector: Injector, timeout_s: float, reclaim_deadline_s: float) 
     summary = summarize_cluster(cluster, load_history(history_path), reclaim_deadline_s)
     history_path.with_name("storage.json").write_text(json.dumps(summary))
     history = load_history(history_path)
-    return {"faults": count_faults(history), "outcomes": count_outcomes(history),
-            "truncations": count_truncations(history),
-            "violations": check_history(history, [summary])}
+    return {**count_events(history), "violations": check_history(history, [summary])}
 
 
 def run_closing_probes(cluster: SimulatedCluster, injector: Injector, has_full_pools: bool, result: Record) -> None:
@@ -105,8 +109,8 @@ def run_closing_probes(cluster: SimulatedCluster, injector: Injector, has_full_p
         "delete_under_fast_clock": (lambda *_: check_delete_under_fast_clock(cluster, injector, RECLAIM_DEADLINE_S))
         if cluster.has_fake_clocks else None,
         "pin_under_pressure": None if has_full_pools else check_pinned_replica,
-        "nodes_stay_down": check_nodes_down, "unissued_file_id": check_unissued_file_id,
-        "older_catalog": check_older_catalog}
+        "nodes_stay_down": check_nodes_down, "restore_from_backup": check_restore,
+        "unissued_file_id": check_unissued_file_id, "older_catalog": check_older_catalog}
     for name, probe in probes.items():
         if not probe or result["violations"]:
             continue

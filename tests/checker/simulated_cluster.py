@@ -11,7 +11,7 @@ import random
 import subprocess
 from typing import Iterable
 
-from cluster import BIN_DIRECTORY, Cluster, get_role, run_command
+from cluster import BIN_DIRECTORY, Cluster, get_role, has_member_verification, run_command
 from fake_clocks import install_fake_clocks, remove_shared_memory
 from history import wait_until
 
@@ -19,9 +19,9 @@ FIRST_PORT = 7400
 
 # The hosts of each simulated machine, which is a failure domain.
 MACHINES = {
-    "machine-0": ["catalog-0", "buffer-0", "library-0"],
+    "machine-0": ["catalog-0", "buffer-0", "library-0", "backup-0"],
     "machine-1": ["catalog-1", "buffer-1", "library-1", "scheduler-0"],
-    "machine-2": ["catalog-2", "buffer-2", "scheduler-1"],
+    "machine-2": ["catalog-2", "buffer-2", "scheduler-1", "backup-1"],
 }
 HOSTS = sorted(host for hosts in MACHINES.values() for host in hosts)
 LIBRARIES = {"library-0": ["tape-0", "tape-1"], "library-1": ["tape-2", "tape-3"]}
@@ -29,10 +29,12 @@ NODE_HOSTS = {node: host for host in HOSTS for node in LIBRARIES.get(host, [host
 
 
 class SimulatedCluster(Cluster):
-    def __init__(self, directory: pathlib.Path, is_isolated: bool, has_fake_clocks: bool, tape_count: int) -> None:
+    def __init__(self, directory: pathlib.Path, is_isolated: bool, has_fake_clocks: bool, tape_count: int,
+                 verify_interval_s: float = 5) -> None:
         """`tape_count` is per library."""
         super().__init__(directory)
         self._tape_count = tape_count
+        self._verify_interval_s = verify_interval_s
         self.is_isolated = is_isolated
         self.has_fake_clocks = has_fake_clocks
         self._bin_directory = directory / "bin" if has_fake_clocks else BIN_DIRECTORY
@@ -67,8 +69,10 @@ class SimulatedCluster(Cluster):
         (self.directory / "inventory.toml").write_text(self._format_inventory())
         run_command(BIN_DIRECTORY / "fta", "cluster", "create-secrets", self.directory / "secrets")
         with concurrent.futures.ThreadPoolExecutor(len(HOSTS)) as pool:
-            list(pool.map(lambda host: self._run_launcher(
-                host, "up", "--inventory", self.directory / "inventory.toml", "--host", host, "--wait"), HOSTS))
+            list(pool.map(lambda host: self.start_host(host, "--wait"), HOSTS))
+
+    def start_host(self, host: str, *options: str) -> None:
+        self._run_launcher(host, "up", "--inventory", self.directory / "inventory.toml", "--host", host, *options)
 
     def stop(self) -> None:
         with concurrent.futures.ThreadPoolExecutor(len(HOSTS)) as pool:
@@ -121,6 +125,8 @@ class SimulatedCluster(Cluster):
     def _format_inventory(self) -> str:
         text = 'secrets_directory = "secrets"\n[settings]\nallow_plaintext = true\n'
         text += pathlib.Path(__file__).with_name("settings.toml").read_text()
+        if has_member_verification():
+            text += f"catalog_verify_interval_s = {self._verify_interval_s}\n"
         if self.has_fake_clocks:
             text += install_fake_clocks(self._bin_directory, BIN_DIRECTORY)
         for machine, hosts in MACHINES.items():

@@ -5,6 +5,7 @@ Paths are ROOT/GROUP/DIRECTORY/FILE. No operation spans two groups, so each grou
 """
 
 import concurrent.futures
+import contextlib
 import dataclasses
 import itertools
 import json
@@ -14,7 +15,7 @@ import threading
 import time
 import uuid
 import zlib
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 from history import Record, generate_content
 from recording_client import RecordingClient, Request, create_json_request, has_status
@@ -85,6 +86,16 @@ class Workload:
     repeated_stage_ids: list[str] = dataclasses.field(default_factory=list)
     # Each runs in its own thread, and returns after `stop_event` is set.
     other_clients: list[Callable[[], None]] = dataclasses.field(default_factory=list)
+    are_users_suspended: bool = False
+
+    @contextlib.contextmanager
+    def suspend_users(self) -> Iterator[None]:
+        """The simulated users finish their current actions, and start no others."""
+        self.are_users_suspended = True
+        try:
+            yield
+        finally:
+            self.are_users_suspended = False
 
     def run(self, client_count: int, supervise: Callable[[], object]) -> None:
         """Runs the clients until `supervise` returns, and then until they have resolved their operations."""
@@ -117,7 +128,8 @@ class SimulatedUser:
         while not self._workload.stop_event.wait(self._choose_think_time_s()):
             if self._deferred and time.monotonic() > self._deferred[0]["attempts"][-1]["end_s"] + DEFERRAL_S:
                 self._resolve(self._deferred.pop(0))
-            self._random.choices(list(weights), list(weights.values()))[0]()
+            if not self._workload.are_users_suspended:
+                self._random.choices(list(weights), list(weights.values()))[0]()
         for operation in self._deferred:
             self._resolve(operation)
 

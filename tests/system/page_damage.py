@@ -166,3 +166,11 @@ def evict_shared_buffers(primary: Member, member: Member) -> None:
     sweep = ("SELECT count(*) FROM public.eviction_pages WHERE ctid = ANY (ARRAY(SELECT format('(%s,1)', block)::tid "
              f"FROM generate_series(0, {create_eviction_table(primary, member) - 1}) block));")
     member.query("SET enable_seqscan = off;" + sweep * EVICTION_SWEEP_COUNT, database="postgres")
+
+
+def advance_xact_pages(primary: Member, member: Member, page_count: int) -> None:
+    """Fills `page_count` pages of pg_xact. A server caches one such page for each 4 MiB of shared buffers."""
+    primary.query("DO $$ BEGIN FOR i IN 1..%s LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$",
+                  page_count * PAGE_BYTES * TRANSACTIONS_PER_BYTE, database="postgres")
+    primary.query("SELECT pg_logical_emit_message(true, 'flush', '')", database="postgres")
+    wait_for_replay(primary, member)

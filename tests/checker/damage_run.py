@@ -1,0 +1,178 @@
+"""A run whose only fault is damage under one running catalog member.
+
+It has a cluster of its own, so that the allowance of damage_checks.py excuses no effect of any other fault.
+"""
+
+import concurrent.futures
+import contextlib
+import itertools
+import pathlib
+import random
+import time
+from typing import Callable
+
+import psycopg2
+
+from damage_checks import check_damage_history
+from fault_schedule import CLIENT_COUNT
+from final_state import record_final_state
+from history import Record, Recorder, load_history, select_operations
+from injector import Injector
+from member_damage import DAMAGE_KINDS, ELECTION_TIMEOUT_S, STRUCTURES, MemberDamage, open_member, wait_for_primary
+from recording_client import RecordingClient, Request, has_status
+from seeded_run import (RECLAIM_DEADLINE_S, RECOVERY_TIMEOUT_S, TAPES_PER_LIBRARY, count_events, describe_members,
+                        summarize_cluster, wait_until_recovered)
+from simulated_cluster import SimulatedCluster
+from storage import summarize_storage
+from versions import get_file_id
+from watchdog import watch_status
+from workload import SimulatedUser, Workload
+
+VERIFY_INTERVAL_S = 40  # Leaves a damaged primary the time to unlink, purge and reclaim.
+WARM_UP_S = 3
+ARCHIVE_DELAY_S = 5
+OLD_GROUPS, RECENT_GROUPS, NEW_GROUPS = range(80), range(80, 100), range(100, 250)
+FILE_NAMES = ["f0", "f1", "f2", "deleted"]
+FILE_BYTES = 2000
+# The kind, structure and table of consecutive seeds. Those with a table get the conditions that expose it best.
+VARIANTS: list[tuple[str, str, str | None]] = [
+    *itertools.product(DAMAGE_KINDS, STRUCTURES, [None]),
+    *itertools.product(["zeroed_page", "stale_page"], ["table"], ["entries", "files", "segments", "tapes"])]
+
+
+class KeptFiles:
+    """Groups of small files with one client each, so that the requests alone say which files must survive."""
+
+    def __init__(self, workload: Workload) -> None:
+        self._workload = workload
+
+    def store_files(self, groups: range) -> None:
+        def store_group(user: SimulatedUser, group: str) -> None:
+            for name in FILE_NAMES:
+                user.mutate("put", path=f"{group}/a/{name}", is_exclusive=True, size=FILE_BYTES,
+                            content_seed=group + name)
+        self._run_in_groups(groups, store_group)
+
+    def change_rows(self) -> None:
+        """Empties the old directories, stores more files, and leaves the time to archive them."""
+        def empty_directory(user: SimulatedUser, group: str) -> None:
+            for name in FILE_NAMES[:-1]:
+                user.mutate("move", path=f"{group}/a/{name}", destination=f"{group}/b/{name}", is_exclusive=True)
+            user.mutate("delete", path=f"{group}/a/deleted", is_recursive=False)
+        self._run_in_groups(OLD_GROUPS, empty_directory)
+        self.store_files(RECENT_GROUPS)
+        time.sleep(ARCHIVE_DELAY_S)
+
+    def delete_old_directories(self) -> None:
+        self._run_in_groups(OLD_GROUPS[::2],
+                            lambda user, group: user.mutate("delete", path=f"{group}/a", is_recursive=True))
+
+    def read_files(self) -> None:
+        def read_group(_: SimulatedUser, group: str) -> None:
+            for path in (f"{group}/{directory}/{name}" for directory in "ab" for name in FILE_NAMES):
+                self._workload.client.run("get", Request("GET", path, {"Prefer": "no-redirect"}, timeout_s=2),
+                                          path=path, range=None)
+        self._run_in_groups(OLD_GROUPS, read_group)
+
+    def _run_in_groups(self, groups: range, action: Callable[[SimulatedUser, str], object]) -> None:
+        """Skips the remaining groups after RECOVERY_TIMEOUT_S."""
+        deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
+        with concurrent.futures.ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda index: time.monotonic() > deadline_s or action(
+                SimulatedUser(self._workload, f"kept {index}"), f"{self._workload.root}/kept-{index}"), groups))
+
+
+def list_kept_file_ids(history: list[Record]) -> list[int]:
+    return [get_file_id(put["result"]) for put in select_operations(history, "put")
+            if has_status(put["result"], 201) and put["path"].split("/")[2].startswith(("kept-", "once-")) and
+            not put["path"].endswith("/deleted")]
+
+
+def vacuum_catalog(injector: Injector) -> None:
+    """Does at once what autovacuum would do later: offers a zeroed page to new rows."""
+    if primary := wait_for_primary(injector.cluster, ELECTION_TIMEOUT_S):
+        with contextlib.suppress(psycopg2.Error):
+            open_member(injector.cluster, primary).query("VACUUM")
+
+
+def inject_damage(injector: Injector, generator: random.Random, kind: str, structure: str, table: str | None) -> bool:
+    """Returns whether the allowance applies, which an `exposure` record then delimits."""
+    cluster, workload, files = injector.cluster, injector.workload, KeptFiles(injector.workload)
+    is_idle, are_drives_down = generator.choice([(False, False), (True, False), (True, False), (True, True)])
+    is_steered, is_vacuumed = generator.random() < 0.8, generator.random() < 0.5
+    if table:
+        is_idle, are_drives_down, is_steered, is_vacuumed = True, table == "files", True, kind == "zeroed_page"
+    damage = MemberDamage(injector, generator, injector.choose_node(generator, "catalog", 0.5), structure, kind,
+                          is_running=True, table=table)
+    time.sleep(WARM_UP_S)
+    with contextlib.ExitStack() as suspension:
+        if is_idle:
+            suspension.enter_context(workload.suspend_users())
+        if are_drives_down:
+            injector.record_fault("drives_down", [])
+            cluster.run_client("drive", "down", "--all")
+        files.store_files(OLD_GROUPS)
+        if not damage.plan(files.change_rows):
+            raise RuntimeError(f"found no page for {kind} of {structure} on {damage.name}")
+        exposure_start_s = time.monotonic()
+        damage.apply_while_running()
+        if not (has_led := damage.was_primary()) and is_steered:
+            exposure_start_s = time.monotonic()
+            has_led = damage.steer_leadership()
+        if is_vacuumed:  # First, because a read marks the index entries of missing rows as dead.
+            vacuum_catalog(injector)
+        else:
+            files.read_files()
+        files.store_files(NEW_GROUPS)
+        files.read_files()
+        files.delete_old_directories()
+        if not are_drives_down:  # Otherwise the users would fill the buffer.
+            suspension.close()
+        damage.wait_until_verified()
+        if is_exposed := has_led and not damage.is_caught_by_checksum():
+            injector.client.recorder.append("exposure", start_s=exposure_start_s)
+        files.read_files()
+        if are_drives_down:
+            with contextlib.suppress(RuntimeError):  # The checks report a cluster that is down.
+                cluster.run_client("drive", "up", "--all")
+    return is_exposed
+
+
+def record_run(injector: Injector, index: int) -> None:
+    """Damage that the primary has written back is on every member. It counts as reported if the audit fails."""
+    client, cluster, is_exposed = injector.client, injector.cluster, False
+
+    def supervise() -> None:
+        nonlocal is_exposed
+        is_exposed = inject_damage(injector, random.Random(f"damage {index}"), *VARIANTS[index % len(VARIANTS)])
+        client.abort_event.wait(RECLAIM_DEADLINE_S + 5)
+
+    with watch_status(client, lambda: describe_members(cluster)):
+        injector.workload.run(CLIENT_COUNT, supervise)
+    wait_until_recovered(injector)
+    if is_exposed and (audit := client.fetch_audit()) and audit["violations"]:
+        client.recorder.append("damage_reported", audit=audit)
+        outcome = "allowance to the end"
+    else:
+        record_final_state(injector.workload, RECOVERY_TIMEOUT_S, cluster.list_buffer_directories())
+        outcome = "allowance until the pass" if is_exposed else "no allowance"
+    client.recorder.append("member_damage", outcome=f"running, {outcome}")
+
+
+def run_damage(index: int, directory: pathlib.Path, is_isolated: bool) -> Record:
+    """`index` is the seed. Leaves history.jsonl and the stopped cluster in `directory`."""
+    cluster = SimulatedCluster(directory, is_isolated, has_fake_clocks=False, tape_count=TAPES_PER_LIBRARY,
+                               verify_interval_s=VERIFY_INTERVAL_S)
+    recorder = Recorder(directory / "history.jsonl")
+    try:
+        cluster.start()
+        client = RecordingClient(cluster.list_endpoints(), cluster.read_token(), recorder)
+        record_run(Injector(cluster, Workload(client, index, cluster.get_library_directories())), index)
+        summary = summarize_cluster(cluster, load_history(recorder.path), RECLAIM_DEADLINE_S)
+    finally:
+        cluster.stop()
+    # Only a stopped cluster is sure to move no copy during the scan.
+    recorder.append("kept_files", file_ids=list_kept_file_ids(load_history(recorder.path)),
+                    **summarize_storage(cluster.list_storage_directories()))
+    history = load_history(recorder.path)
+    return {**count_events(history), "violations": check_damage_history(history, [summary])}

@@ -1,0 +1,1 @@
+../system/page_damage.py
