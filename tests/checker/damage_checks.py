@@ -101,6 +101,7 @@ def check_damage_history(history: list[Record], summaries: list[Record]) -> list
     covered, others = split_history(history, exposures[0]["start_s"],
                                     math.inf if has_spread else exposures[0]["time_s"])
     changed_groups = {get_group(change["path"]) for change in select_operations(covered, *MUTATIONS, "replay")}
-    return [*violations, *check_safety(history, versions), *check_records(others, versions), *check_put_statuses(covered),
+    return [*violations, *check_safety(history, versions), *check_records(others, versions),
+            *check_put_statuses(covered),
             *check_linearizability(remove_groups(others, changed_groups), versions),
             *(check_nodes(summaries) if has_spread else check_final_state(history, versions, summaries))]
