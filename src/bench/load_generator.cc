@@ -5,8 +5,8 @@
 #include "bench/operator_actions.h"
 #include "bench/put_flow.h"
 #include "bench/read_flow.h"
-#include "cluster/cluster.h"
 #include "common/clock.h"
+#include "launcher/cluster.h"
 
 namespace fta::bench {
 namespace {
@@ -55,7 +55,7 @@ void kill_and_restart(LoadRun& run, const Operation& kill) {
   run.get_testbed().recorder.add_count("killed_nodes");
   run.get_kill_pool().schedule_task(get_monotonic_s() + kill.restart_after_s, [&run, &kill, name = *name] {
     spdlog::info("restarting {}", name);
-    finish_operation(run, kill, cluster::start_node(run.get_testbed().directory, name));
+    finish_operation(run, kill, launcher::start_node(run.get_testbed().directory, name));
   });
 }
 

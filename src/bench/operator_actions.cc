@@ -4,7 +4,7 @@
 
 #include "catalog/admin_operations.h"
 #include "catalog/node_operations.h"
-#include "cluster/cluster.h"
+#include "launcher/cluster.h"
 
 namespace fta::bench {
 namespace {
@@ -53,12 +53,12 @@ Result<std::string> kill_busiest_node(const Testbed& testbed, Role role) {
       spdlog::warn("killing any {} node, as the loads are unknown: {}", get_name(role), answer.error().message);
     loads = answer.value_or(loads);
   }
-  std::vector<cluster::NodeStatus> nodes = FTA_TRY(cluster::get_cluster_status(testbed.directory)).nodes;
-  std::erase_if(nodes, [&](const cluster::NodeStatus& node) { return node.role != role || node.pid == 0; });
+  std::vector<launcher::NodeStatus> nodes = FTA_TRY(launcher::get_cluster_status(testbed.directory)).nodes;
+  std::erase_if(nodes, [&](const launcher::NodeStatus& node) { return node.role != role || node.pid == 0; });
   if (nodes.empty()) return "";
-  const auto get_rank = [&](const cluster::NodeStatus& node) { return std::pair(node.is_leader, loads[node.name]); };
+  const auto get_rank = [&](const launcher::NodeStatus& node) { return std::pair(node.is_leader, loads[node.name]); };
   const std::string name = std::ranges::max_element(nodes, {}, get_rank)->name;
-  FTA_TRY(cluster::kill_node(testbed.directory, name));
+  FTA_TRY(launcher::kill_node(testbed.directory, name));
   return name;
 }
 

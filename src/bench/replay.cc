@@ -6,9 +6,9 @@
 #include "bench/operator_actions.h"
 #include "bench/preload.h"
 #include "bench/verification.h"
-#include "cluster/cluster.h"
 #include "common/api.h"
 #include "common/clock.h"
+#include "launcher/cluster.h"
 
 namespace fta::bench {
 namespace {
@@ -101,7 +101,7 @@ Result<Report> run_phases(const Testbed& testbed, const Trace& trace, const Repl
 }
 
 Result<Report> replay_on_cluster(const Trace& trace, const ReplayOptions& options, const std::stop_token& stop) {
-  const ClusterConfig config = FTA_TRY(cluster::read_cluster_config(options.directory));
+  const ClusterConfig config = FTA_TRY(launcher::read_cluster_config(options.directory));
   const auto authority = FTA_TRY(auth::TokenAuthority::load(config));
   client::Client client(FTA_TRY(client::load_client_options(options.directory)));
   catalog::Catalog catalog(config);
@@ -116,14 +116,14 @@ Result<Report> replay_on_cluster(const Trace& trace, const ReplayOptions& option
 }  // namespace
 
 Result<Report> replay_trace(const Trace& trace, const ReplayOptions& options, const std::stop_token& stop) {
-  if (cluster::read_cluster_config(options.directory)) {
+  if (launcher::read_cluster_config(options.directory)) {
     return make_error(ErrorCode::already_exists, "{} already holds a cluster; a replay needs a new directory",
                       options.directory.string());
   }
-  cluster::UpOptions up{.directory = options.directory};
+  launcher::UpOptions up{.directory = options.directory};
   for (const auto& [key, value] : trace.settings) up.assignments.push_back(fmt::format("{}={}", key, value));
   spdlog::info("Starting a cluster in {}", options.directory.string());
-  const size_t node_count = FTA_TRY(cluster::start_cluster(up)).nodes.size();
+  const size_t node_count = FTA_TRY(launcher::start_cluster(up)).nodes.size();
   spdlog::info("{} nodes are up", node_count);
   Result<Report> report;
   try {
@@ -132,7 +132,7 @@ Result<Report> replay_trace(const Trace& trace, const ReplayOptions& options, co
     report = make_error(ErrorCode::internal, "{}", exception.what());
   }
   spdlog::info("Stopping the cluster");
-  FTA_TRY(cluster::stop_cluster(options.directory));
+  FTA_TRY(launcher::stop_cluster(options.directory));
   if (stop.stop_requested()) return make_error(ErrorCode::cancelled, "interrupted");
   return report;
 }

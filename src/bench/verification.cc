@@ -5,8 +5,8 @@
 #include <random>
 
 #include "bench/load_generator.h"
-#include "cluster/cluster.h"
 #include "common/clock.h"
+#include "launcher/cluster.h"
 #include "tape/cartridge_reader.h"
 
 namespace fta::bench {
@@ -158,7 +158,7 @@ Status wait_for_reclaim(const Testbed& testbed, const FileInventory& inventory, 
 }
 
 Status audit_cluster(const Testbed& testbed) {
-  for (const cluster::NodeStatus& node : FTA_TRY(cluster::get_cluster_status(testbed.directory)).nodes) {
+  for (const launcher::NodeStatus& node : FTA_TRY(launcher::get_cluster_status(testbed.directory)).nodes) {
     if (node.pid == 0) testbed.recorder.add_unfinished(fmt::format("{} has exited; see {}", node.name, node.log_path));
   }
   const double deadline_s = get_monotonic_s() + testbed.stall_timeout_s;

@@ -1,6 +1,10 @@
-fta_add_module(catalog_member LIBRARIES fta_catalog fta_common)
+fta_add_module(catalog_member LIBRARIES fta_auth fta_http fta_catalog fta_common)
 
 if(FTA_BUILD_TESTS)
   add_executable(verify-members ${PROJECT_SOURCE_DIR}/tests/system/verify_members.cc)
   target_link_libraries(verify-members fta_catalog_member)
 endif()
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS patroni_launcher.py)
+file(READ patroni_launcher.py launcher_source)
+file(CONFIGURE OUTPUT patroni_launcher.inc CONTENT "R\"python(@launcher_source@)python\"\n" @ONLY)
+target_include_directories(fta_catalog_member PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

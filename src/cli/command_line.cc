@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "cli/command_set.h"
-#include "cluster/commands.h"
+#include "launcher/commands.h"
 
 namespace fta::cli {
 namespace {
@@ -46,7 +46,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   add_operator_commands(app, commands);
   Status cluster_outcome;
   const std::string footer = app.get_footer();  // Subcommands inherit it, and it does not apply to these.
-  cluster::add_cluster_commands(*app.footer(""), cluster_outcome);
+  launcher::add_cluster_commands(*app.footer(""), cluster_outcome);
   app.footer(footer);
   try {
     app.parse(reorder_arguments({arguments + 1, arguments + argument_count}));

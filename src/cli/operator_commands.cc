@@ -6,7 +6,7 @@
 #include "cli/command_set.h"
 #include "cli/reports.h"
 #include "cli/tape_dump.h"
-#include "cluster/cluster.h"
+#include "launcher/cluster.h"
 
 namespace fta::cli {
 namespace {
@@ -226,7 +226,7 @@ void add_token_commands(CLI::App& token, CommandSet& commands) {
   auto& scopes = commands.make_options<std::vector<std::string>>();
   CLI::App& create = commands.add_local_command(
       token, "create", "Print a token from the cluster's own issuer; needs --dir", [&]() -> Status {
-        const ClusterConfig config = FTA_TRY(mark_as_local(cluster::read_cluster_config(commands.get_directory())));
+        const ClusterConfig config = FTA_TRY(mark_as_local(launcher::read_cluster_config(commands.get_directory())));
         claims.scopes = boost::join(scopes, " ");
         fmt::print("{}\n", FTA_TRY(FTA_TRY(mark_as_local(auth::TokenAuthority::load(config)))->create_token(claims)));
         return {};

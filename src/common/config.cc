@@ -36,6 +36,12 @@ Status save_cluster_config(const std::filesystem::path& path, const ClusterConfi
   return replace_file(path, format_json(ConfigEnvelope{kFormatVersion, list_settings(config.settings), config}) + "\n");
 }
 
+std::vector<NodeConfig> select_nodes(const std::vector<NodeConfig>& nodes, Role role) {
+  std::vector<NodeConfig> selected = nodes;
+  std::erase_if(selected, [&](const NodeConfig& node) { return node.role != role; });
+  return selected;
+}
+
 std::string format_address(std::string_view host, int port) {
   return host.find(':') == std::string_view::npos ? fmt::format("{}:{}", host, port)
                                                   : fmt::format("[{}]:{}", host, port);

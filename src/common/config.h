@@ -161,6 +161,16 @@ struct NodeConfig {
              is_implicit)
 };
 
+// A catalog member listens on NodeConfig::port plus each of these.
+enum MemberPortOffset {
+  kPostgresqlPort,
+  kPatroniPort,
+  kEtcdClientPort,
+  kEtcdPeerPort,
+  kSupervisorPort,
+  kMemberPortCount
+};
+
 struct ClusterConfig {
   std::string cluster_id;         // 32 hexadecimal digits.
   std::string secrets_directory;  // Signing keys and TLS files.
@@ -176,6 +186,8 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
 
 // Writes `config` atomically, with mode 0600.
 Status save_cluster_config(const std::filesystem::path& path, const ClusterConfig& config);
+
+std::vector<NodeConfig> select_nodes(const std::vector<NodeConfig>& nodes, Role role);
 
 // Returns "HOST:PORT", with brackets around an IPv6 address.
 std::string format_address(std::string_view host, int port);

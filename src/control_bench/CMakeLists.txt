@@ -1,1 +1,1 @@
-fta_add_module(control_bench LIBRARIES fta_bench fta_cluster fta_common fta_http)
+fta_add_module(control_bench LIBRARIES fta_bench fta_launcher fta_common fta_http)

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/cluster.h"
 #include "common/clock.h"
 #include "control_bench/measures.h"
+#include "launcher/cluster.h"
 
 namespace fta::control_bench {
 namespace {
@@ -77,7 +77,7 @@ Status print_peak_memory(const Run& run) {
 }
 
 Status run_measures(const Options& options, bool is_new_cluster, const std::stop_token& stop) {
-  ClusterConfig config = FTA_TRY(cluster::read_cluster_config(options.directory));
+  ClusterConfig config = FTA_TRY(launcher::read_cluster_config(options.directory));
   config.settings.catalog_connections = kLoadConnectionCount;
   const FileSets sets = FTA_TRY(plan_file_sets(options, config.settings.tape_copies));
   const auto authority = FTA_TRY(auth::TokenAuthority::load(config));
@@ -121,18 +121,18 @@ CLI::App* add_command(CLI::App& app, Options& options) {
 }
 
 Status run_command(const Options& options, const std::stop_token& stop) {
-  if (cluster::read_cluster_config(options.directory)) {
+  if (launcher::read_cluster_config(options.directory)) {
     if (!options.assignments.empty()) return make_error(ErrorCode::invalid_argument, "--set needs a new --dir");
     return run_measures(options, false, stop);
   }
-  cluster::UpOptions up{.directory = options.directory,
-                        .assignments = {"drives=400", "tape_servers=8", "mount_s=3", "unmount_s=1", "full_locate_s=1",
-                                        "catalog_shared_buffers_bytes=4GiB", "catalog_max_wal_bytes=4GiB",
-                                        fmt::format("tapes={}", options.tape_count + kBlankTapeCount)}};
+  launcher::UpOptions up{.directory = options.directory,
+                         .assignments = {"drives=400", "tape_servers=8", "mount_s=3", "unmount_s=1", "full_locate_s=1",
+                                         "catalog_shared_buffers_bytes=4GiB", "catalog_max_wal_bytes=4GiB",
+                                         fmt::format("tapes={}", options.tape_count + kBlankTapeCount)}};
   up.assignments.insert(up.assignments.end(), options.assignments.begin(), options.assignments.end());
-  FTA_TRY(cluster::start_cluster(up));
+  FTA_TRY(launcher::start_cluster(up));
   Status status = run_measures(options, true, stop);
-  FTA_TRY(cluster::stop_cluster(options.directory));
+  FTA_TRY(launcher::stop_cluster(options.directory));
   return status;
 }
 

@@ -2,11 +2,11 @@
 
 #include "bench/operator_actions.h"
 #include "bench/report.h"
-#include "cluster/cluster.h"
 #include "common/clock.h"
 #include "common/tick_report.h"
 #include "control_bench/measures.h"
 #include "http/client.h"
+#include "launcher/cluster.h"
 
 namespace fta::control_bench {
 namespace {
@@ -64,14 +64,14 @@ void print_ticks(const std::string& name, const Ticks& ticks) {
 
 // From SIGKILL until the other scheduler has finished its first tick.
 Status measure_takeover(const Run& run, const std::string& name) {
-  std::vector<cluster::NodeStatus> nodes = FTA_TRY(cluster::get_cluster_status(run.directory)).nodes;
+  std::vector<launcher::NodeStatus> nodes = FTA_TRY(launcher::get_cluster_status(run.directory)).nodes;
   const auto leader = std::ranges::find_if(
-      nodes, [](const cluster::NodeStatus& node) { return node.role == Role::scheduler && node.is_leader; });
+      nodes, [](const launcher::NodeStatus& node) { return node.role == Role::scheduler && node.is_leader; });
   if (leader == nodes.end()) return make_error(ErrorCode::not_found, "the scheduler leader is not on this host");
   TickReader reader(run);
   FTA_TRY(reader.read_new_ticks(leader->name));
   const double start_s = get_monotonic_s();
-  FTA_TRY(cluster::kill_node(run.directory, leader->name));
+  FTA_TRY(launcher::kill_node(run.directory, leader->name));
   Ticks ticks;
   while ((ticks = FTA_TRY(reader.read_new_ticks(leader->name))).empty()) {
     if (!sleep_for(0.02, run.stop) || get_monotonic_s() - start_s > run.stall_timeout_s) {
@@ -81,7 +81,7 @@ Status measure_takeover(const Run& run, const std::string& name) {
   print_figure(name + "_takeover_s", get_monotonic_s() - start_s);
   print_figure(name + "_takeover_first_view_s", ticks.front().view_s);
   print_figure(name + "_takeover_first_tick_s", ticks.front().total_s);
-  FTA_TRY(cluster::start_node(run.directory, leader->name));
+  FTA_TRY(launcher::start_node(run.directory, leader->name));
   return wait_for_zero(run, [](const auto& status) { return status.nodes.total_count - status.nodes.alive_count; });
 }
 

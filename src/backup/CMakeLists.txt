@@ -1,0 +1,1 @@
+fta_add_module(backup LIBRARIES fta_catalog fta_catalog_member fta_common fta_disk fta_node)

@@ -1,0 +1,170 @@
+#include "launcher/host.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <csignal>
+
+#include "auth/token_authority.h"
+#include "common/clock.h"
+#include "common/json.h"
+#include "disk/attachment.h"
+#include "launcher/topology.h"
+
+namespace fta::launcher {
+namespace {
+
+constexpr double kFtadStopTimeoutS = 5;
+constexpr double kCatalogStopTimeoutS = 15;
+constexpr const char* kAdminScopes = "storage.read:/ storage.create:/ storage.modify:/ storage.stage:/ fta.admin";
+
+Result<std::string> find_sibling_program(const std::string& name) {
+  std::error_code error;
+  const std::filesystem::path own_path = std::filesystem::read_symlink("/proc/self/exe", error);
+  return find_program(own_path.parent_path() / name);
+}
+
+// Keeps the token of an earlier start, so that clients can go on using it.
+Result<std::string> get_admin_token(const ClusterConfig& config, const Result<ClusterStatus>& previous) {
+  const auto authority = FTA_TRY(auth::TokenAuthority::load(config));
+  if (previous && authority->verify_token(previous->admin_token)) return previous->admin_token;
+  return authority->create_token({.subject = "admin", .scopes = kAdminScopes, .lifetime_s = std::nullopt});
+}
+
+}  // namespace
+
+Result<Host> Host::open(const std::filesystem::path& directory) {
+  Host host;
+  host.status_ = FTA_TRY(read_cluster_status(directory));
+  host.config_ = FTA_TRY(read_cluster_config(directory));
+  host.directory_ = std::filesystem::canonical(directory);
+  host.scan_processes();
+  return host;
+}
+
+Result<Host> Host::create(const std::filesystem::path& directory, const ClusterConfig& config,
+                          const std::vector<std::string>& node_names) {
+  const auto previous = read_cluster_status(directory);
+  ClusterStatus status{.admin_token = FTA_TRY(get_admin_token(config, previous)),
+                       .tls_ca_file = config.settings.tls_ca_file};
+  std::vector<std::string> local_library_names;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::buffer) status.endpoints.push_back(get_node_url(config, node));
+    if (std::count(node_names.begin(), node_names.end(), node.name) == 0) continue;
+    local_library_names.push_back(node.library);
+    const int port = node.port + (node.role == Role::catalog ? kPatroniPort : 0);
+    status.nodes.push_back(
+        {.name = node.name,
+         .role = node.role,
+         .data_directory = node.data_directory,
+         .url = node.role == Role::backup ? "" : get_node_url(config, {.host = node.host, .port = port}),
+         .log_path = directory / "logs" / (node.name + ".log")});
+    for (const NodeStatus& previous_node : previous ? previous->nodes : std::vector<NodeStatus>()) {
+      if (previous_node.name == node.name) status.nodes.back().pid = previous_node.pid;
+    }
+  }
+  for (const LibraryConfig& library : config.libraries) {
+    if (std::count(local_library_names.begin(), local_library_names.end(), library.name) == 0) continue;
+    status.library_directories.push_back(library.directory);
+  }
+  FTA_TRY(create_synced_directories(directory / "logs"));
+  FTA_TRY(save_cluster_config(directory / kConfigFile, config));
+  FTA_TRY(replace_file(directory / kStatusFile, format_json(status) + "\n"));
+  return open(directory);
+}
+
+Result<File> Host::lock(const std::filesystem::path& directory) {
+  File file = FTA_TRY(File::open(directory, O_RDONLY | O_DIRECTORY));
+  if (::flock(file.get_descriptor(), LOCK_EX) != 0) return make_system_error("flock", directory.string());
+  return file;
+}
+
+Result<NodeStatus*> Host::find_node(const std::string& name) {
+  std::vector<std::string> names;
+  for (NodeStatus& node : status_.nodes) {
+    if (node.name == name) return &node;
+    names.push_back(node.name);
+  }
+  return make_error(ErrorCode::not_found, "no node is named \"{}\"; the nodes are {}", name, fmt::join(names, ", "));
+}
+
+ProcessTag Host::get_tag(const NodeStatus& node) const { return make_process_tag((directory_ / node.name).native()); }
+
+std::vector<disk::Disk> Host::list_disks() const {
+  std::vector<disk::Disk> disks;
+  for (const NodeConfig& node : config_.nodes) {
+    if (std::ranges::count(status_.nodes, node.name, &NodeStatus::name) == 0) continue;
+    const std::optional<disk::Disk> disk = disk::find_disk(config_, node, directory_);
+    if (disk && std::ranges::count(disks, disk->owner, &disk::Disk::owner) == 0) disks.push_back(*disk);
+  }
+  return disks;
+}
+
+std::string Host::read_disk_alarm(const std::string& node_name) const {
+  return read_file(disk::get_alarm_path(directory_, node_name)).value_or("");
+}
+
+Status Host::clear_disk_alarm(const std::string& node_name) const {
+  return remove_file(disk::get_alarm_path(directory_, node_name));
+}
+
+void Host::scan_processes() {
+  for (NodeStatus& node : status_.nodes) {
+    const auto process = inspect_process(node.pid, {get_tag(node)});
+    node.is_paused = process && process->is_stopped;
+    if (process) continue;
+    node.pid = 0;
+    node.is_leader = false;
+    node.detail.clear();
+  }
+}
+
+bool Host::has_running_node() const {
+  return std::any_of(status_.nodes.begin(), status_.nodes.end(), [](const auto& node) { return node.pid != 0; });
+}
+
+Status Host::kill_orphan_processes() const {
+  std::vector<ProcessTag> tags;
+  for (const NodeStatus& node : status_.nodes) {
+    if (node.pid == 0) tags.push_back(get_tag(node));
+  }
+  return kill_processes(tags);
+}
+
+Status Host::save_status() const { return replace_file(directory_ / kStatusFile, format_json(status_) + "\n"); }
+
+Status Host::start_node(NodeStatus& node, const std::vector<int>& inherited_descriptors) const {
+  std::vector<std::string> arguments = {
+      FTA_TRY(find_sibling_program(node.role == Role::catalog || node.role == Role::backup ? "fta" : "ftad"))};
+  if (node.role == Role::catalog) arguments.insert(arguments.end(), {"cluster", "run-catalog-member"});
+  if (node.role == Role::backup) arguments.insert(arguments.end(), {"cluster", "run-backup-node"});
+  arguments.insert(arguments.end(), {"--config", directory_ / kConfigFile, "--node", node.name});
+  FTA_TRY(clear_disk_alarm(node.name));
+  node.pid = FTA_TRY(start_daemon({arguments, node.log_path, get_tag(node), inherited_descriptors}));
+  return {};
+}
+
+Status Host::stop_nodes(const std::vector<NodeStatus*>& nodes) {
+  for (const bool is_catalog : {false, true}) {
+    std::vector<NodeStatus*> group = nodes;
+    std::erase_if(group, [&](const NodeStatus* node) { return (node->role == Role::catalog) != is_catalog; });
+    std::vector<ProcessTag> tags;
+    scan_processes();
+    for (const NodeStatus* node : group) {
+      tags.push_back(get_tag(*node));
+      if (node->pid != 0) FTA_TRY(signal_process(node->pid, {tags.back()}, SIGTERM));
+    }
+    FTA_TRY(resume_processes(tags));
+    const double deadline_s = get_monotonic_s() + (is_catalog ? kCatalogStopTimeoutS : kFtadStopTimeoutS);
+    while (get_monotonic_s() < deadline_s &&
+           std::any_of(group.begin(), group.end(), [](const NodeStatus* node) { return node->pid != 0; })) {
+      sleep_for(0.02);
+      scan_processes();
+    }
+    FTA_TRY(kill_processes(tags));
+  }
+  scan_processes();
+  return save_status();
+}
+
+}  // namespace fta::launcher

@@ -1,0 +1,54 @@
+// The nodes that one cluster directory runs on this machine.
+#pragma once
+
+#include "common/file.h"
+#include "common/process.h"
+#include "disk/disk.h"
+#include "launcher/cluster.h"
+
+namespace fta::launcher {
+
+class Host {
+ public:
+  static constexpr const char* kConfigFile = "ftad.json";
+  static constexpr const char* kStatusFile = "cluster.json";
+
+  // Reads an existing cluster directory.
+  static Result<Host> open(const std::filesystem::path& directory);
+  // Writes the configuration and the status of the nodes in `node_names`.
+  static Result<Host> create(const std::filesystem::path& directory, const ClusterConfig& config,
+                             const std::vector<std::string>& node_names);
+  // Waits until no other command changes the cluster in `directory`. The lock lasts until the file closes.
+  static Result<File> lock(const std::filesystem::path& directory);
+
+  const ClusterConfig& get_config() const { return config_; }
+  ClusterStatus& get_status() { return status_; }
+  Result<NodeStatus*> find_node(const std::string& name);
+  ProcessTag get_tag(const NodeStatus& node) const;
+
+  // Returns the disks of this machine's libraries, buffer nodes and backup nodes.
+  std::vector<disk::Disk> list_disks() const;
+  // Returns "" unless the node waits for its disk, or did when it stopped.
+  std::string read_disk_alarm(const std::string& node_name) const;
+  // A node that still waits raises the alarm again, after its next check of the disk.
+  Status clear_disk_alarm(const std::string& node_name) const;
+
+  // Updates each node's pid and is_paused.
+  void scan_processes();
+  bool has_running_node() const;
+  // Kills the processes of the nodes whose main process has died.
+  Status kill_orphan_processes() const;
+  Status save_status() const;
+
+  // No process of the node may be left.
+  Status start_node(NodeStatus& node, const std::vector<int>& inherited_descriptors) const;
+  // Stops the ftad processes first and the catalog members last; with SIGKILL if SIGTERM takes too long.
+  Status stop_nodes(const std::vector<NodeStatus*>& nodes);
+
+ private:
+  std::filesystem::path directory_;
+  ClusterConfig config_;
+  ClusterStatus status_;
+};
+
+}  // namespace fta::launcher

@@ -1,0 +1,306 @@
+// start_cluster: resolves the configuration, starts the nodes and waits for them.
+#include <fcntl.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "catalog_member/members.h"
+#include "catalog_member/postgresql.h"
+#include "common/clock.h"
+#include "common/settings.h"
+#include "http/client.h"
+#include "launcher/config_files.h"
+#include "launcher/host.h"
+#include "launcher/ports.h"
+#include "launcher/topology.h"
+#include "node/context.h"
+
+namespace fta::launcher {
+namespace {
+
+constexpr double kPollIntervalS = 0.05;
+constexpr double kEarlyFailureWindowS = 1;
+constexpr double kCatchUpTimeoutS = 15;  // For the last standby without --wait, once writes succeed without it.
+constexpr int kMaxMemberFailureCount = 5;
+constexpr size_t kReplicaCount = 2;  // Of a write.
+constexpr int64_t kLogExcerptBytes = 2000;
+
+Status apply_overrides(Settings& settings, const UpOptions& options) {
+  if (!options.config_file.empty()) FTA_TRY(apply_settings_file(settings, options.config_file));
+  for (const std::string& assignment : options.assignments) FTA_TRY(apply_assignment(settings, assignment));
+  // The nodes do not run in the caller's working directory.
+  for (const auto& [key, value] : list_settings(settings)) {
+    if (!value.is_string() || value == "") continue;
+    const std::string path(value.get_string());
+    if (key.ends_with("_file") || key.ends_with("_directory") ||
+        (key.ends_with("_program") && boost::contains(path, "/"))) {
+      FTA_TRY(assign_setting(settings, key, to_json(std::filesystem::absolute(path).string())));
+    }
+  }
+  if (!settings.tls_certificate_file.empty() && settings.tls_ca_file.empty()) {
+    return make_error(ErrorCode::invalid_argument, "tls_certificate_file requires tls_ca_file");
+  }
+  return {};
+}
+
+Result<HostPlan> plan_inventory_host(const UpOptions& options) {
+  HostPlan plan = FTA_TRY(read_inventory(options.inventory_file, options.host_name));
+  FTA_TRY(apply_overrides(plan.config.settings, options));
+  FTA_TRY(complete_topology(plan.config));
+  // The default storage class is created with the catalog, so another value would be ignored.
+  const auto previous = read_cluster_config(plan.directory);
+  if (previous && previous->settings.tape_copies != plan.config.settings.tape_copies) {
+    return make_error(ErrorCode::invalid_argument,
+                      "tape_copies of an existing cluster cannot change from {} to {}; see `fta class define`",
+                      previous->settings.tape_copies, plan.config.settings.tape_copies);
+  }
+  if (previous) FTA_TRY(check_positional_defaults(plan, *previous));
+  return plan;
+}
+
+Result<HostPlan> plan_local_cluster(const UpOptions& options) {
+  std::error_code error;
+  HostPlan plan{.directory = std::filesystem::weakly_canonical(std::filesystem::absolute(options.directory), error)};
+  if (error) return make_error(ErrorCode::io_error, "{}: {}", options.directory.string(), error.message());
+  const auto previous = read_cluster_config(plan.directory);
+  if (!previous && previous.error().code != ErrorCode::not_found) FTA_TRY(previous);
+  if (previous && previous->nodes.front().name != "catalog-0") {
+    return make_error(ErrorCode::invalid_argument, "{} was started with --inventory", plan.directory.string());
+  }
+  Settings settings = previous ? previous->settings : Settings();
+  FTA_TRY(apply_overrides(settings, options));
+  plan.config = FTA_TRY(make_local_topology(plan.directory, settings));
+  if (previous) FTA_TRY(check_settings_change(previous->settings, plan.config.settings));
+  for (const NodeConfig& node : plan.config.nodes) plan.node_names.push_back(node.name);
+  return plan;
+}
+
+Status check_catalog_programs(const HostPlan& plan) {
+  const Settings& settings = plan.config.settings;
+  for (const NodeConfig& node : select_nodes(plan.config.nodes, Role::catalog)) {
+    if (std::count(plan.node_names.begin(), plan.node_names.end(), node.name) == 0) continue;
+    for (const std::string& program : {settings.postgresql_bin_directory + "/postgres", settings.python_program,
+                                       settings.etcd_program, std::string("curl")}) {
+      FTA_TRY(find_program(program));
+    }
+  }
+  return {};
+}
+
+// Gives a local cluster its previous ports if they are free. Returns nullptr if running nodes hold the reservation.
+Result<std::unique_ptr<PortReservation>> assign_ports(HostPlan& plan) {
+  auto previous = Host::open(plan.directory);
+  int first_port = previous ? previous->get_config().nodes.front().port : 0;
+  std::unique_ptr<PortReservation> ports;
+  if (previous && previous->has_running_node()) {
+    if (list_settings(previous->get_config().settings) != list_settings(plan.config.settings)) {
+      return make_error(ErrorCode::invalid_argument, "the cluster runs with other settings; stop it first");
+    }
+  } else {
+    if (previous) FTA_TRY(previous->kill_orphan_processes());
+    ports = FTA_TRY(PortReservation::reserve(count_ports(plan.config), first_port));
+    first_port = ports->get_first_port();
+  }
+  for (NodeConfig& node : plan.config.nodes) node.port += first_port;
+  return ports;
+}
+
+// Returns the end of what the node has logged since it started.
+std::string read_log_excerpt(const NodeStatus& node) {
+  const auto log = File::open(node.log_path, O_RDONLY);
+  if (!log) return log.error().message;
+  std::string text(kLogExcerptBytes, '\0');
+  const int64_t offset = std::max<int64_t>(0, log->get_size().value_or(0) - kLogExcerptBytes);
+  text.resize(log->read_at(offset, text).value_or(0));
+  if (offset > 0) text.erase(0, text.find('\n') + 1);
+  return fmt::format("{} ends with:\n{}", node.log_path, boost::trim_copy(text));
+}
+
+class Startup {
+ public:
+  Startup(Host& host, auth::Secrets secrets, std::vector<int> port_descriptors)
+      : host_(host),
+        members_(host.get_config(), std::move(secrets)),
+        client_(node::make_client_options(host.get_config())),
+        port_descriptors_(std::move(port_descriptors)) {}
+
+  Status start_cluster_nodes(const UpOptions& options) {
+    FTA_TRY(host_.kill_orphan_processes());
+    for (const NodeStatus& node : host_.get_status().nodes) FTA_TRY(host_.clear_disk_alarm(node.name));
+    FTA_TRY(start_nodes(true));
+    const bool waits = options.inventory_file.empty() || options.waits_for_other_hosts;
+    if (waits) FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_catalog(false); }));
+    if (!options.is_catalog_only) FTA_TRY(start_nodes(false));
+    if (!waits) {
+      sleep_for(kEarlyFailureWindowS);
+      return check_processes();
+    }
+    for (const NodeConfig& node : host_.get_config().nodes) {
+      if (node.role == Role::catalog || node.role == Role::backup || options.is_catalog_only) continue;
+      FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_node(node, options); }));
+    }
+    if (options.waits_for_other_hosts) {
+      return wait_for(host_.get_config().settings.start_timeout_s, [&] {
+        return check_catalog(true).and_then([&] { return options.is_catalog_only ? Status() : check_backup_nodes(); });
+      });
+    }
+    // Until the standbys have caught up, the catalog cannot fail over. A long clone must not fail the start, though.
+    const Status redundancy = wait_for(kCatchUpTimeoutS, [&] { return check_catalog(true); });
+    return redundancy || redundancy.error().code == ErrorCode::timeout ? Status() : redundancy;
+  }
+
+  const std::vector<NodeStatus*>& get_started_nodes() const { return started_nodes_; }
+
+ private:
+  Status start_nodes(bool is_catalog) {
+    for (NodeStatus& node : host_.get_status().nodes) {
+      if ((node.role == Role::catalog) != is_catalog) continue;
+      if (node.is_paused) FTA_TRY(resume_processes({host_.get_tag(node)}));
+      if (node.pid != 0) continue;
+      started_nodes_.push_back(&node);
+      FTA_TRY(host_.start_node(node, port_descriptors_));
+    }
+    return host_.save_status();
+  }
+
+  Status check_processes() {
+    host_.scan_processes();
+    for (const NodeStatus* node : started_nodes_) {
+      if (node->pid == 0)
+        return make_error(ErrorCode::internal, "{} has exited. {}", node->name, read_log_excerpt(*node));
+    }
+    return {};
+  }
+
+  // Repeats `check` for as long as its error is retryable.
+  Status wait_for(double timeout_s, const std::function<Status()>& check) {
+    const double deadline_s = get_monotonic_s() + timeout_s;
+    while (true) {
+      Status status = check();
+      if (status || !status.error().is_retryable()) return status;
+      FTA_TRY(check_processes());
+      if (get_monotonic_s() > deadline_s) {
+        return make_error(ErrorCode::timeout, "not ready after {} s: {}", timeout_s, status.error().message);
+      }
+      sleep_for(kPollIntervalS);
+    }
+  }
+
+  Status check_catalog(bool needs_redundancy) {
+    const auto states = members_.get_states();
+    std::string messages;
+    bool has_primary = false;
+    for (const auto& [name, state] : states) {
+      if (const auto node = host_.find_node(name); node && state.failure_count >= kMaxMemberFailureCount) {
+        return make_error(ErrorCode::internal, "{}: {}. {}", name, state.message, read_log_excerpt(**node));
+      }
+      has_primary |= state.is_primary;
+      messages += fmt::format("; {}: {}", name,
+                              state.verification.damage.empty() ? state.message : describe_finding(state.verification));
+    }
+    if (!has_primary) {
+      return make_error(ErrorCode::unavailable, "the catalog has no primary; {} members answer{}", states.size(),
+                        messages);
+    }
+    for (const NodeConfig& node : members_.get_nodes()) {
+      const auto state = states.find(node.name);
+      if (!needs_redundancy || (state != states.end() && state->second.is_current &&
+                                catalog_member::has_finished_verification(node.name, states)))
+        continue;
+      return make_error(ErrorCode::unavailable, "catalog member {} {}", node.name,
+                        state == states.end() ? "does not answer" : "has not caught up or is not verified");
+    }
+    return {};
+  }
+
+  Status check_backup_nodes() const {
+    const auto states = members_.get_states();
+    const auto primary = std::ranges::find_if(states, [](const auto& entry) { return entry.second.is_primary; });
+    if (primary == states.end()) return make_error(ErrorCode::unavailable, "the catalog has no primary");
+    for (const NodeConfig& node : members_.get_backup_nodes()) {
+      if (node.is_implicit) continue;  // During a rolling upgrade, its host can still lack it.
+      const std::string sql = fmt::format(
+          "SELECT state FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid WHERE slot_name = '{}'",
+          catalog_member::get_slot_name(node));
+      const auto connection =
+          FTA_TRY(catalog_member::connect_as_superuser(members_, *members_.find_node(primary->first)));
+      if (FTA_TRY(connection->execute_sql(sql, {}, catalog::make_deadline_check(catalog_member::kQueryTimeoutS))) !=
+          "streaming") {
+        return make_error(ErrorCode::unavailable, "backup node {} does not stream the current WAL", node.name);
+      }
+    }
+    return {};
+  }
+
+  // Only --wait needs a node that waits for its disk, as long as a write can succeed without it.
+  Status check_node(const NodeConfig& node, const UpOptions& options) const {
+    Status health = check_health(node);
+    if (health) return health;
+    const std::string alarm = host_.read_disk_alarm(node.name);
+    if (!options.waits_for_other_hosts) {
+      FTA_TRY(check_disk_count(Role::buffer, kReplicaCount));
+      if (host_.get_config().settings.backup_is_synchronous) FTA_TRY(check_disk_count(Role::backup, 1));
+    }
+    if (alarm.empty()) return health;
+    return options.waits_for_other_hosts ? make_error(ErrorCode::unavailable, "{}: {}", node.name, alarm) : Status();
+  }
+
+  Status check_disk_count(Role role, size_t required_count) const {
+    const std::vector<NodeConfig> nodes = select_nodes(host_.get_config().nodes, role);
+    std::vector<std::string> alarms;
+    for (const NodeConfig& node : nodes) {
+      const std::string alarm = host_.read_disk_alarm(node.name);
+      if (!alarm.empty()) alarms.push_back(fmt::format("{}: {}", node.name, alarm));
+    }
+    if (alarms.empty() || nodes.size() - alarms.size() >= required_count) return {};
+    return make_error(ErrorCode::precondition_failed, "a write needs {} of the {} nodes\n{}", required_count,
+                      get_name(role), fmt::join(alarms, "\n"));
+  }
+
+  Status check_health(const NodeConfig& node) const {
+    const auto response = client_.send(
+        {.url = get_node_url(host_.get_config(), node) + "/healthz" +
+                http::format_query({{"cluster_id", host_.get_config().cluster_id}, {"node_name", node.name}}),
+         .io_timeout_s = 2});
+    if (response && response->is_success()) return {};
+    return make_error(ErrorCode::unavailable, "{}: {}", node.name,
+                      response ? response->body : response.error().message);
+  }
+
+  Host& host_;
+  const catalog_member::Members members_;
+  const http::Client client_;
+  const std::vector<int> port_descriptors_;
+  std::vector<NodeStatus*> started_nodes_;
+};
+
+}  // namespace
+
+Result<ClusterStatus> start_cluster(const UpOptions& options) {
+  const bool is_local = options.inventory_file.empty();
+  HostPlan plan = FTA_TRY(is_local ? plan_local_cluster(options) : plan_inventory_host(options));
+  FTA_TRY(check_catalog_programs(plan));
+  FTA_TRY(create_synced_directories(plan.directory));
+  const File lock = FTA_TRY(Host::lock(plan.directory));
+  if (is_local && !read_cluster_config(plan.directory)) FTA_TRY(auth::create_secrets(plan.config.secrets_directory));
+  auth::Secrets secrets = FTA_TRY(auth::read_secrets(plan.config.secrets_directory));
+  plan.config.cluster_id = secrets.cluster_id;
+  plan.config.catalog_password = secrets.catalog_password;
+  const auto ports = is_local ? FTA_TRY(assign_ports(plan)) : nullptr;
+
+  Host host = FTA_TRY(Host::create(plan.directory, plan.config, plan.node_names));
+  Startup startup(host, std::move(secrets), ports ? ports->get_descriptors() : std::vector<int>());
+  if (Status status = startup.start_cluster_nodes(options); !status) {
+    // The cause can be on another host, and stopping this one's nodes too could stop the service.
+    if (options.waits_for_other_hosts && status.error().code == ErrorCode::timeout) {
+      return make_error(ErrorCode::timeout, "{}\nThe nodes keep running.", status.error().message);
+    }
+    const Status cleanup = host.stop_nodes(startup.get_started_nodes());
+    if (!cleanup) status.error().message += "\nStopping the nodes failed too: " + cleanup.error().message;
+    return tl::unexpected(status.error());
+  }
+  host.get_status() = FTA_TRY(get_cluster_status(plan.directory));
+  FTA_TRY(host.save_status());
+  return host.get_status();
+}
+
+}  // namespace fta::launcher
