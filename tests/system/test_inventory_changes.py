@@ -31,3 +31,29 @@ def test_several_machines_get_two_backups_by_default(hosts):
         directory = hosts[index].get_data_directory(f"host{index}-backup")
         wait_until(lambda: list(directory.glob("chain-*/base-*/backup_manifest"))
                    and list(directory.glob("chain-*/wal/0*")))
+
+
+def test_removing_an_entry_shifts_no_port_or_pool(hosts, tmp_path):
+    def get_assignments():
+        config = hosts[1].config["cluster"]
+        return ({node["name"]: node["port"] for node in config["nodes"] if node["role"] != "backup"}
+                | {library["name"]: library["pool"] for library in config["libraries"]})
+
+    expected = get_assignments()
+    inventory = tmp_path / "inventory.toml"
+    header, *entries = inventory.read_text().split("[[hosts]]")
+    entry_without_buffer = entries[1].replace('{role = "buffer"}, ', "")
+    hosts[1].down()
+    for new_entries, key in [(entries[1:], 'library host1-library: pool = "pool-1"'),
+                             ([entries[0], entry_without_buffer, entries[2]], "node host1-tape: port = 7407")]:
+        inventory.write_text("[[hosts]]".join([header, *new_entries]))
+        result = start_host(tmp_path, 1, check=False)
+        assert get_assignments().items() <= expected.items()
+        assert result.returncode != 0 and key in result.stderr
+
+    entries[1] = entry_without_buffer.replace('"scheduler"', '"scheduler", port = 7406').replace(
+        '"tape"', '"tape", port = 7407')
+    inventory.write_text("[[hosts]]".join([header, *entries]))
+    start_host(tmp_path, 1, "--wait")
+    del expected["host1-buffer"]
+    assert get_assignments() == expected
