@@ -27,13 +27,21 @@ std::vector<PeerEvidence> list_peers(const PassPlan& plan) {
   return peers;
 }
 
+// An intact catalog can record a lost file, which has no archive jobs if it was lost before it reached tape. This also
+// runs before an upgrade, so it uses only what version 0.1.0 defines.
+constexpr const char* kFirstViolationSql = R"sql(
+  SELECT violation FROM jsonb_path_query(check_invariants('{}'), '$.violations[*] ? (@.kind != "lost_file")') violation
+  WHERE CASE WHEN violation->>'kind' <> 'missing_tape_copy' THEN true
+             ELSE NOT EXISTS (SELECT FROM file_states WHERE file_id = (violation->>'subject')::bigint
+                                                            AND NOT is_archived AND locality = 'lost') END)sql";
+
 // Returns the first violation of the audit's catalog checks, or "".
 Result<std::string> find_invariant_violation(ConnectionParameters parameters, const std::stop_token& stop) {
   const catalog::AbandonCheck is_stopped = [&] { return stop.stop_requested(); };
   parameters["options"] = "-c role=fta -c search_path=fta,public";
   const auto connection = FTA_TRY(catalog::Connection::open(parameters, is_stopped));
   if (FTA_TRY(connection->execute_sql("SELECT to_regproc('check_invariants')", {}, is_stopped)).empty()) return "";
-  return connection->execute_sql("SELECT check_invariants('{}')#>>'{violations,0}'", {}, is_stopped);
+  return connection->execute_sql(kFirstViolationSql, {}, is_stopped);
 }
 
 void compare_differing_peers(const PassPlan& plan, std::vector<PeerEvidence>& peers, const std::stop_token& stop) {

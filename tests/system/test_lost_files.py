@@ -6,9 +6,10 @@ import pytest
 
 from harness import wait_until
 
+pytestmark = pytest.mark.settings(catalog_members=1)
 
-@pytest.mark.settings(catalog_members=1)
-def test_file_whose_replicas_are_corrupt_before_it_reaches_tape(cluster):
+
+def write_lost_and_intact_files(cluster):
     cluster.run_fta("drive", "down", "--all")
     cluster.write_file("/lost", os.urandom(100_000))
     for name in cluster.get_node_names("buffer"):
@@ -18,6 +19,17 @@ def test_file_whose_replicas_are_corrupt_before_it_reaches_tape(cluster):
     cluster.write_file("/intact", b"content")
     wait_until(lambda: not cluster.get("/lost").ok and cluster.get_locality("/lost") == "LOST")
 
+
+def test_single_member_that_records_a_lost_file_leads_after_a_restart(cluster):
+    write_lost_and_intact_files(cluster)
+    cluster.down()
+    cluster.up()
+    assert cluster.read_file("/intact") == b"content"
+    assert cluster.get_locality("/lost") == "LOST"
+
+
+def test_file_whose_replicas_are_corrupt_before_it_reaches_tape(cluster):
+    write_lost_and_intact_files(cluster)
     status = cluster.run_fta_json("status")
     assert status["tape"]["lost_file_count"] == 1
     assert any("`fta lost`" in alarm["message"] for alarm in status["alarms"])
