@@ -24,7 +24,8 @@ Status SpaceLedger::reserve_bytes(SpaceClass space_class, int64_t reserved_bytes
       (is_claimant ? 0 : claim.withheld_bytes);
 
   if (total_bytes - reserved_bytes > available_bytes) {
-    if (is_claimant) claim = {total_bytes, claim.withheld_bytes, now_s + kClaimLifetimeS};
+    const double lifetime_s = space_class == SpaceClass::repack ? kRepackClaimLifetimeS : kClaimLifetimeS;
+    if (is_claimant) claim = {total_bytes, claim.withheld_bytes, now_s + lifetime_s};
     return make_error(ErrorCode::buffer_full, "the buffer is full: {} bytes requested for {}, {} available",
                       total_bytes - reserved_bytes, get_name(space_class), std::max<int64_t>(available_bytes, 0));
   }

@@ -18,6 +18,9 @@ class SpaceLedger {
   static constexpr int kClassCount = 3;
   // How long space accumulates for a refused file that is not retried.
   static constexpr double kClaimLifetimeS = 15;
+  // A drive retries at least every 0.25 s. Once it stops, the file has been stored on another node or skipped, and its
+  // claim would only stall a repack that has a deadline.
+  static constexpr double kRepackClaimLifetimeS = 0.4;
 
   // `floor_bytes` is indexed by SpaceClass, and sums to at most `capacity_bytes`.
   SpaceLedger(int64_t capacity_bytes, const std::array<int64_t, kClassCount>& floor_bytes);

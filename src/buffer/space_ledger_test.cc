@@ -32,6 +32,15 @@ TEST(SpaceLedger, KeepsTheRepackReserveBeyondTheFloorsOfOtherClasses) {
   EXPECT_EQ(ledger.get_available_bytes(repack), 330);
 }
 
+TEST(SpaceLedger, WithholdsRepackSpaceOnlyWhileTheRefusedFileIsRetried) {
+  SpaceLedger ledger(kCapacity, kFloors);
+  ASSERT_TRUE(ledger.reserve_bytes(repack, 0, 320, 0));
+  ASSERT_FALSE(ledger.reserve_bytes(repack, 0, 300, 0));
+  ledger.release_bytes(repack, 320);
+  EXPECT_FALSE(ledger.reserve_bytes(repack, 0, 200, 0.25));
+  EXPECT_TRUE(ledger.reserve_bytes(repack, 0, 200, 1));
+}
+
 TEST(SpaceLedger, AdmitsOneFileBeyondTheLimitOfItsClass) {
   SpaceLedger ledger(kCapacity, kFloors);
   EXPECT_EQ(ledger.reserve_bytes(recall, 0, 1001, 0).error().code, ErrorCode::too_large);
