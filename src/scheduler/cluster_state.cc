@@ -14,6 +14,7 @@ constexpr double kMinCycleS = 0.5;
 
 constexpr double kWriteTimeWindowCycles = 4;
 constexpr double kMaxWriteSlowdown = 20;
+constexpr double kOutageWindowFraction = 0.03;  // Of reclaim_deadline_s; well within the safety margin of the plan.
 
 // The baselines share the assignment of drives with the default policy, less its optimizations.
 Tuning adapt_tuning(SchedulingPolicy policy, Tuning tuning) {
@@ -77,9 +78,10 @@ ClusterState::ClusterState(const Settings& cluster_settings, const Tuning& polic
 void ClusterState::apply_view(catalog::SchedulerView view) {
   // The ingest rate is an exponential average of the growth of the queued, claimed and recorded bytes.
   const double window_s = tuning.rate_window_cycles * model.cycle_s;
-  const double decay = std::exp(-std::max(0.0, view.now_s - now_s) / window_s);
+  const double elapsed_s = std::max(0.0, view.now_s - now_s);
+  const double decay = std::exp(-elapsed_s / window_s);
   const double rate_weight = view.is_snapshot ? 0 : 1 / window_s;
-  advance_write_times(std::max(0.0, view.now_s - now_s));
+  advance_write_times(elapsed_s);
   now_s = view.now_s;
   purge_lag_s = view.purge_lag_s;
   over_budget_users = std::move(view.over_budget_users);
@@ -97,6 +99,7 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
     if (const auto entry = pools.find(pool.pool_id); entry != pools.end()) entry->second.name = std::move(pool.name);
   }
   apply_drives(std::move(view.drives));
+  advance_expected_drives(elapsed_s);
   user_drive_count = std::lerp(count_user_drives(), user_drive_count, view.is_snapshot ? 0 : std::pow(decay, 0.25));
 }
 
@@ -115,6 +118,16 @@ void ClusterState::advance_write_times(double elapsed_s) {
     if (drive.activity == write || drive.activity == flush || drive.activity == wait_for_data) {
       tape->second.unrecorded_write_s += counted_s;
     }
+  }
+}
+
+void ClusterState::advance_expected_drives(double elapsed_s) {
+  const double decay =
+      std::exp(-elapsed_s / std::max(model.cycle_s, kOutageWindowFraction * settings.reclaim_deadline_s));
+  for (const auto& [library_id, library] : libraries) {
+    const auto [entry, is_new] = expected_drive_counts.try_emplace(library_id, library.drive_count);
+    if (!is_new)
+      entry->second = library.usable_drive_count + decay * std::max(0.0, entry->second - library.usable_drive_count);
   }
 }
 
@@ -197,6 +210,7 @@ void ClusterState::apply_drives(std::vector<DriveInfo> new_drives) {
   for (const DriveInfo& drive : drives) {
     LibraryState& library = libraries[drive.library_id];
     usable_drive_count += drive.is_usable;
+    ++library.drive_count;
     library.usable_drive_count += drive.is_usable;
     library.idle_drive_count += drive.is_usable && !drive.mount;
     hold_tape(drive.loaded_tape_id, drive);

@@ -61,6 +61,7 @@ struct PoolState {
 };
 
 struct LibraryState {
+  int drive_count = 0;
   int usable_drive_count = 0;
   int idle_drive_count = 0;  // Usable, with no mount.
 };
@@ -108,12 +109,15 @@ class ClusterState {
   std::unordered_map<TapeId, TapeState> tapes;
   std::map<PoolId, PoolState> pools;
   std::map<LibraryId, LibraryState> libraries;
+  // The usable drives, plus those that failed recently: an outage counts as permanent only as it lasts.
+  std::map<LibraryId, double> expected_drive_counts;
   std::map<TapeId, std::vector<QueueSummary>> recall_queues;  // One summary per user.
   std::map<std::string, int64_t> pinned_bytes;                // By user.
   std::vector<std::string> over_budget_users;                 // Sorted.
 
  private:
   void advance_write_times(double elapsed_s);
+  void advance_expected_drives(double elapsed_s);
   void apply_tape(const catalog::TapeInfo& info, double rate_weight);
   void apply_queue(const QueueSummary& queue, double rate_weight);
   int count_user_drives() const;

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/clock.h"
+#include "common/progress.h"
 
 namespace fta::scheduler {
 namespace {
@@ -38,6 +39,7 @@ void Leader::fill_report(catalog::NodeReport& report) const {
 }
 
 Status Leader::run_tick() {
+  const ProgressWatch watch("the scheduling tick");
   const double start_s = get_monotonic_s();
   TickDurations tick;
   catalog::SchedulerView view =

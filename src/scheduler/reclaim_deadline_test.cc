@@ -97,6 +97,16 @@ TEST_F(ReclaimDeadlineTest, ReportsAnOutageOnceItUsesUpTheSlack) {
   EXPECT_THAT(list_alarms(), ElementsAre(HasSubstr("its library has no usable drive")));
 }
 
+TEST_F(ReclaimDeadlineTest, LeavesTheLastDriveToUsersAtTheStartOfAnOutage) {
+  add_drives(20);
+  for (size_t index = 1; index < view.drives.size(); ++index) view.drives[index].is_usable = false;
+  add_scratch_tapes(100);
+  for (int index = 0; index < 20; ++index) add_repack(0);
+  add_queue(QueueKind::archive, 1, "", 5, 100);
+  EXPECT_THAT(decide_tapes(MountKind::write), SizeIs(1));
+  EXPECT_THAT(alarms, ElementsAre(HasSubstr("its predicted finish")));
+}
+
 TEST_F(ReclaimDeadlineTest, RestoresASpareThatASmallRepairHasUsed) {
   add_drives(2);
   catalog::TapeInfo& tape = add_written_tape();

@@ -174,17 +174,18 @@ ReclaimForecast forecast_reclaim(const ClusterState& state, const std::map<PoolI
     const double latency_s =
         is_repack ? add_repack(state, spaces.at(tape.pool_id), tape, read_share, backlog) : mounts_s;
     const double drive_s = backlog.drive_s[tape.library_id] += cycle_s / 2;  // The erase, which needs no locate.
-    const auto get_backlog_s = [&](double drive_share) {
-      return std::max({drive_s / (drive_share * state.count_usable_drives(tape.library_id)), backlog.buffer_s,
-                       backlog.tape_space_s[tape.pool_id] - mounts_s});
+    const auto get_backlog_s = [&](double drive_count) {
+      return std::max({drive_s / drive_count, backlog.buffer_s, backlog.tape_space_s[tape.pool_id] - mounts_s});
     };
     const double time_left_s = std::max(1e-3, get_time_left_s(state, task.deadline_at_s));
-    const double min_backlog_s = get_backlog_s(1);
+    const double expected_count = state.expected_drive_counts.at(tape.library_id);
     task.own_urgency = std::min(kMaxUrgency, latency_s / time_left_s);
-    task.urgency = std::min(kMaxUrgency, (get_backlog_s(expected_share) + mounts_s) / time_left_s);
-    task.finish_at_s = state.now_s + std::max(latency_s, min_backlog_s + mounts_s);
+    task.urgency = std::min(kMaxUrgency, (get_backlog_s(expected_share * expected_count) + mounts_s) / time_left_s);
+    task.finish_at_s =
+        state.now_s + std::max(latency_s, get_backlog_s(state.count_usable_drives(tape.library_id)) + mounts_s);
     double& library_urgency = forecast.library_urgencies[tape.library_id];
-    library_urgency = std::max(library_urgency, min_backlog_s / std::max(cycle_s, time_left_s - mounts_s));
+    library_urgency =
+        std::max(library_urgency, get_backlog_s(expected_count) / std::max(cycle_s, time_left_s - mounts_s));
   }
   propagate_urgencies(forecast.tasks);
   return forecast;

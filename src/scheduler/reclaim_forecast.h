@@ -15,7 +15,7 @@ struct ReclaimTask {
   std::pair<int64_t, TapeId> order;  // Among equal deadlines. A copy, so that sorting does not touch the tapes.
   double own_urgency = 0;            // Of this tape alone, which only one drive can read.
   double urgency = 0;                // On the drives that users leave, with the earlier tasks and those that it delays.
-  double finish_at_s = 0;            // If reclaim had every drive from now on, and there were no obstacle.
+  double finish_at_s = 0;            // If reclaim had every usable drive from now on, and there were no obstacle.
   std::string_view obstacle;         // Why it cannot proceed now, or empty.
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/clock.h"
+#include "common/progress.h"
 
 namespace fta::scheduler {
 
@@ -25,6 +26,7 @@ Scheduler::Scheduler(const node::NodeContext& context)
 Scheduler::~Scheduler() { membership_.set_reporter(nullptr); }
 
 void Scheduler::watch_nodes() {
+  const ProgressWatch watch("the check of the leases");
   const Result<catalog::NodeList> list =
       membership_.get_catalog().call(catalog::ListNodes{}, settings_.lease_timeout_s);
   if (!list) {

@@ -37,7 +37,7 @@ struct Tuning {
   double repack_start_priority = 0.7;     // Repack starts when it needs this fraction of the time left.
   double repack_priority_factor = 0.3;    // The priority of reclaim work that is just on schedule.
   double guarantee_start_urgency = 0.5;   // Reclaim that needs this fraction of all drive time starts to pass users.
-  double guarantee_full_urgency = 0.9;    // From this fraction on it passes them on every drive.
+  double guarantee_full_urgency = 0.75;   // From this fraction on it passes them on every drive.
   double max_tape_urgency = 0.35;         // A tape takes writes until its repack needs this fraction of the time left.
   double repack_horizon_cycles = 0.25;    // Like write_horizon_cycles. Short, since queued rewrites hold buffer space.
   double repack_buffer_share = 0.35;      // Repack reads start only while repack holds less of the buffer.
