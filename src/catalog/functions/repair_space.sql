@@ -9,7 +9,7 @@ BEGIN
 END $$;
 
 -- The bytes that further repair jobs can take, of which the first replaces `copy` of file `id` and takes `job_bytes`.
--- They leave the space of the running repacks. If none runs, they leave that of the smallest repack that would free dead
+-- They leave the space of the running repacks. If none runs, they leave that of the smallest repack that frees dead
 -- bytes, which the leader starts once the pool has no scratch tape; if none fits even now, repair goes first.
 -- The leader cannot supply this figure, because several mounts can claim repairs between two of its ticks.
 CREATE FUNCTION get_repair_space(pool int, id bigint, copy smallint, job_bytes float8) RETURNS float8
