@@ -10,6 +10,7 @@ constexpr double kPublishTimeoutS = 5;
 Status FindingsPublisher::publish_findings(const PeerStates& states, const DisputedIds& disputed_ids) {
   json::object alarms;
   for (const auto& [name, state] : states) {
+    if (!state.warning.empty()) alarms[name] = state.warning;
     if (const std::string finding = describe_finding(state); !finding.empty()) alarms[name] = finding;
   }
   // There is one source, so that a new primary replaces the disputes of its predecessor.

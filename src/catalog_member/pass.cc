@@ -33,6 +33,9 @@ Status run_with_retries(const std::stop_token& stop, const std::function<Status(
 Status run_steps(const std::vector<Step>& steps, const PassOptions& options, const std::stop_token& stop,
                  const std::function<Status(size_t, const Step&)>& run) {
   FTA_CHECK(options.thread_count > 0 && options.duty_cycle > 0);
+  // A small catalog is done within this time, and pauses would only delay its verdict.
+  constexpr double kUnthrottledS = 2;
+  const double throttle_at_s = get_monotonic_s() + kUnthrottledS;
   std::atomic<size_t> next_index = 0;
   return run_in_parallel(options.thread_count, options.thread_count, [&](size_t thread_index) -> Status {
     for (size_t index = next_index++; index < steps.size(); index = next_index++) {
@@ -41,7 +44,8 @@ Status run_steps(const std::vector<Step>& steps, const PassOptions& options, con
         next_index = steps.size();
         return status;
       }
-      if (options.duty_cycle < 1) sleep_for((get_monotonic_s() - start_s) * (1 / options.duty_cycle - 1), stop);
+      if (options.duty_cycle < 1 && start_s > throttle_at_s)
+        sleep_for((get_monotonic_s() - start_s) * (1 / options.duty_cycle - 1), stop);
       if (stop.stop_requested()) return make_error(ErrorCode::cancelled, "a stop was requested");
     }
     return {};

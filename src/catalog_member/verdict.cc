@@ -10,13 +10,11 @@ bool has_independent_witness(const std::string& origin, const std::vector<PeerEv
       peers, [&](const PeerEvidence& peer) { return peer.result == PeerResult::agrees && peer.origin != origin; });
 }
 
-bool is_outvoted(const std::string& origin, const std::vector<PeerEvidence>& peers) {
+bool is_outvoted(const std::vector<PeerEvidence>& peers) {
   return std::ranges::any_of(peers, [&](const PeerEvidence& peer) {
     std::set<std::string> origins = peer.agreeing_origins;
     origins.insert(peer.origin);
-    // Two clones of this copy agree on what it held when they were made, so it has changed since.
-    const bool are_own_clones = peer.origin == origin && peer.agreeing_origins.contains(origin);
-    return peer.result == PeerResult::differs && (origins.size() > 1 || are_own_clones);
+    return peer.result == PeerResult::differs && origins.size() > 1;
   });
 }
 
@@ -27,7 +25,7 @@ Verdict judge_copy(const std::string& origin, const std::vector<PeerEvidence>& p
     return std::ranges::count(peers, result, &PeerEvidence::result) > 0;
   };
   if (has_independent_witness(origin, peers)) return Verdict::intact;
-  if (is_outvoted(origin, peers)) return Verdict::damaged;
+  if (is_outvoted(peers)) return Verdict::damaged;
   if (has_result(PeerResult::differs)) return Verdict::disputed;
   for (const PeerEvidence& peer : peers) {
     if (peer.result == PeerResult::agrees && peer.is_verified) return Verdict::intact;

@@ -18,6 +18,7 @@ TEST(Verdict, TwoIndependentCopiesOutvoteOne) {
 }
 
 TEST(Verdict, CloneIsNoWitnessForItsSource) {
+  EXPECT_EQ(judge_copy("a", {{"b", "a", true, differs, {"a"}}, {"c", "a", true, differs}}), Verdict::disputed);
   EXPECT_EQ(judge_copy("a", {{"b", "b", true, differs, {"b"}}, {"c", "b", true, differs, {"b"}}}), Verdict::disputed);
   EXPECT_EQ(judge_copy("b", {{"a", "a", true, differs}, {"c", "b", true, agrees}}), Verdict::disputed);
   EXPECT_EQ(judge_copy("b", {{"a", "a", false, unknown}, {"c", "b", false, agrees}}), Verdict::undecided);

@@ -27,11 +27,13 @@ std::vector<PeerEvidence> list_peers(const PassPlan& plan) {
   return peers;
 }
 
-// An intact catalog can record a lost file, which has no archive jobs if it was lost before it reached tape. This also
-// runs before an upgrade, so it uses only what version 0.1.0 defines.
+// An intact catalog can record a lost file, which has no archive jobs if it was lost before it reached tape. Stuck jobs
+// and disputed names destroy nothing, and their repair needs a primary. This also runs before an upgrade, so it uses
+// only what version 0.1.0 defines.
 constexpr const char* kFirstViolationSql = R"sql(
   SELECT violation FROM jsonb_path_query(check_invariants('{}'), '$.violations[*] ? (@.kind != "lost_file")') violation
-  WHERE CASE WHEN violation->>'kind' <> 'missing_tape_copy' THEN true
+  WHERE CASE WHEN violation->>'kind' ~ '^(stuck_|queue_totals|disputed_name)' THEN false
+             WHEN violation->>'kind' <> 'missing_tape_copy' THEN true
              ELSE NOT EXISTS (SELECT FROM file_states WHERE file_id = (violation->>'subject')::bigint
                                                             AND NOT is_archived AND locality = 'lost') END)sql";
 
@@ -42,6 +44,18 @@ Result<std::string> find_invariant_violation(ConnectionParameters parameters, co
   const auto connection = FTA_TRY(catalog::Connection::open(parameters, is_stopped));
   if (FTA_TRY(connection->execute_sql("SELECT to_regproc('check_invariants')", {}, is_stopped)).empty()) return "";
   return connection->execute_sql(kFirstViolationSql, {}, is_stopped);
+}
+
+// A primary that writes to a damaged page sends it to all standbys. True if every comparable member has structural
+// damage too, and one of them is verified. The comparison then shows whether it is the same damage.
+Result<bool> is_damage_shared(const PassPlan& plan, const PassOptions& options, const std::stop_token& stop) {
+  bool has_verified_peer = false;
+  for (const auto& [name, state] : plan.peer_states) {
+    if (name == plan.name || state.copy_status != CopyStatus::comparable || !plan.members.contains(name)) continue;
+    if (!FTA_TRY(check_member_structure(plan.members.at(name), options, stop))) return false;
+    has_verified_peer |= state.is_verified;
+  }
+  return has_verified_peer;
 }
 
 void compare_differing_peers(const PassPlan& plan, std::vector<PeerEvidence>& peers, const std::stop_token& stop) {
@@ -68,10 +82,11 @@ Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_
   const ConnectionParameters& own = plan.members.at(plan.name);
   PassOptions structure_options = plan.options;
   structure_options.is_compared = true;
-  if (const auto damage = FTA_TRY(check_member_structure(own, structure_options, stop))) {
-    return PassOutcome{Verdict::damaged, *damage};
-  }
   PassOutcome outcome;
+  if (const auto damage = FTA_TRY(check_member_structure(own, structure_options, stop))) {
+    if (!FTA_TRY(is_damage_shared(plan, structure_options, stop))) return PassOutcome{Verdict::damaged, *damage};
+    outcome.shared_damage = *damage;
+  }
   std::vector<PeerEvidence> peers;
   for (const PeerEvidence& listed_peer : list_peers(plan)) {
     PeerEvidence& peer = peers.emplace_back(listed_peer);

@@ -23,6 +23,7 @@ struct PassPlan {
 struct PassOutcome {
   Verdict verdict = Verdict::undecided;  // Never sole_copy: such a copy is intact or damaged.
   std::string reason;                    // For `damaged` and `disputed`.
+  std::string shared_damage;             // No clone could repair it, so it does not affect the verdict.
   bool is_independent = false;
   std::vector<std::string> differing_members;
 };

@@ -24,8 +24,9 @@ struct VerificationState {
   std::optional<double> verified_age_s;        // Since the start of the last clean pass.
   std::string damage;                          // If not empty, the copy must be replaced.
   std::string dispute;                         // Not empty while a copy differs and no third one decides.
+  std::string warning;                         // Damage that all members share, or the reason why passes do not finish.
   std::vector<std::string> differing_members;  // In the last pass. Each of them starts a pass of its own at once.
-  FTA_FIELDS(VerificationState, copy_status, is_primary, origin, is_verified, verified_age_s, damage, dispute,
+  FTA_FIELDS(VerificationState, copy_status, is_primary, origin, is_verified, verified_age_s, damage, dispute, warning,
              differing_members)
 };
 

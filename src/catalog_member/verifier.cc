@@ -13,6 +13,7 @@ namespace {
 constexpr double kUnverifiedPollIntervalS = 0.1;
 constexpr double kVerifiedPollIntervalS = 1;
 constexpr double kMinRepeatDelayS = 3;  // After a pass with a verdict. It is at least as long as that pass was.
+constexpr int kAlarmFailureCount = 10;
 constexpr PassOptions kPeriodicPass{.thread_count = 1, .duty_cycle = 0.05};
 constexpr PassOptions kUrgentPass{.thread_count = 2};
 
@@ -56,6 +57,8 @@ void Verifier::request_pass() {
 
 void Verifier::record_damage(const std::string& damage) {
   const std::lock_guard lock(mutex_);
+  periodic_pass_at_s_ = get_monotonic_s() + options_.interval_s;
+  damaged_at_s_ = get_monotonic_s();
   if (!state_.damage.empty()) return;
   state_.damage = damage;
   state_.dispute.clear();
@@ -113,9 +116,10 @@ std::optional<PassPlan> Verifier::plan_pass() {
   }
   state_.origin = record.origin;
   PassPlan plan{options_.name, state_.origin, options_.members, peer_states_, ignores_absent_members_};
-  const bool is_urgent = is_pass_requested_ || !verified_at_s_ || !state_.dispute.empty() ||
-                         (state_.origin != options_.name && can_confirm_independence(plan));
-  if (!state_.damage.empty() || get_monotonic_s() < (is_urgent ? earliest_pass_at_s_ : periodic_pass_at_s_)) return {};
+  // A damaged copy that cannot be replaced yet keeps its periodic passes, because a repair on the primary can heal it.
+  const bool is_urgent = state_.damage.empty() && (is_pass_requested_ || !verified_at_s_ || !state_.dispute.empty() ||
+                                                   (state_.origin != options_.name && can_confirm_independence(plan)));
+  if (get_monotonic_s() < (is_urgent ? earliest_pass_at_s_ : periodic_pass_at_s_)) return {};
 
   plan.options = is_urgent ? kUrgentPass : kPeriodicPass;
   if (!has_primary_ && is_urgent) plan.options.thread_count = static_cast<int>(std::thread::hardware_concurrency());
@@ -141,8 +145,7 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
   const Result<PassOutcome> outcome = run_verification_pass(*plan, pass_stop.get_token());
   if (pass_stop.stop_requested()) return;
   if (!outcome) {
-    spdlog::info("the verification did not finish: {}", outcome.error().message);
-    request_pass();
+    record_failure(outcome.error());
     sleep_for(kVerifiedPollIntervalS, stop);
   } else if (outcome->verdict == Verdict::damaged) {
     record_damage(outcome->reason);
@@ -151,15 +154,27 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
   }
 }
 
+void Verifier::record_failure(const Error& error) {
+  spdlog::info("the verification did not finish: {}", error.message);
+  const std::lock_guard lock(mutex_);
+  is_pass_requested_ = true;
+  if (++failed_pass_count_ >= kAlarmFailureCount) state_.warning = "its verification keeps failing: " + error.message;
+}
+
 void Verifier::record_outcome(const PassOutcome& outcome, double started_at_s) {
   const std::lock_guard lock(mutex_);
-  if (read_copy_origin(options_.data_directory).owner != options_.name || !state_.damage.empty()) return;
+  if (read_copy_origin(options_.data_directory).owner != options_.name || damaged_at_s_ >= started_at_s) return;
+  failed_pass_count_ = 0;
+  state_.warning =
+      outcome.shared_damage.empty() ? "" : "all catalog members share this damage: " + outcome.shared_damage;
   const double duration_s = get_monotonic_s() - started_at_s;
   periodic_pass_at_s_ = get_monotonic_s() + options_.interval_s;
-  if (outcome.verdict == Verdict::undecided) return;
+  if (outcome.verdict == Verdict::intact) state_.damage.clear();
+  if (outcome.verdict == Verdict::undecided || !state_.damage.empty()) return;
   const bool is_first_verification = !verified_at_s_ && outcome.verdict == Verdict::intact;
   if (!is_first_verification) earliest_pass_at_s_ = get_monotonic_s() + std::max(kMinRepeatDelayS, duration_s);
   state_.differing_members = outcome.differing_members;
+  is_pass_requested_ |= !outcome.differing_members.empty();
   if (outcome.verdict == Verdict::disputed) {
     if (std::exchange(state_.dispute, outcome.reason).empty()) spdlog::error("{}", describe_finding(state_));
     return;

@@ -41,6 +41,7 @@ class Verifier {
   void watch_peers();
   void verify_if_due(const std::stop_token& stop);
   std::optional<PassPlan> plan_pass();
+  void record_failure(const Error& error);
   void record_outcome(const PassOutcome& outcome, double started_at_s);
 
   const VerifierOptions options_;
@@ -51,6 +52,8 @@ class Verifier {
   PeerStates peer_states_;
   DisputedIds disputed_ids_;
   std::optional<double> verified_at_s_;
+  double damaged_at_s_ = 0;
+  int failed_pass_count_ = 0;
   double periodic_pass_at_s_ = 0;
   double earliest_pass_at_s_ = 0;
   bool has_primary_ = false;

@@ -44,7 +44,7 @@ struct CatalogMemberSettings {
   int64_t catalog_shared_buffers_bytes = int64_t{512} << 20;
   int64_t catalog_max_wal_bytes = int64_t{2} << 30;
   int catalog_leader_ttl_s = 5;
-  double catalog_verify_interval_s = 60;        // Between the periodic passes of a member.
+  double catalog_verify_interval_s = 300;       // Between the periodic passes of a member.
   std::vector<std::string> catalog_parameters;  // NAME=VALUE lines for postgresql.conf.
   std::string catalog_user = "postgres";        // Runs a catalog member that root starts.
   std::string postgresql_bin_directory = "/usr/lib/postgresql/15/bin";

@@ -3,13 +3,14 @@
 import contextlib
 import json
 import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
 import pytest
 
-from catalog_harness import MEMBERS, Catalog, start_catalog
+from catalog_harness import MEMBERS, Catalog, signal_processes, start_catalog
 from harness import wait_until
 from page_damage import PAGE_BYTES, evict_shared_buffers, load_member, write_checkpoint
 
@@ -159,6 +160,37 @@ def test_no_member_leads_if_all_have_a_truncated_table(catalog):
     catalog.check_no_primary()
 
 
+def test_members_that_share_damage_stay_verified(make_cluster):
+    catalog = start_catalog(make_cluster().directory, catalog_verify_interval_s=1)
+    catalog.query_as_superuser("UPDATE pg_index SET indisready = false WHERE indrelid = 'public.probe'::regclass; "
+                               "INSERT INTO public.probe VALUES (-1); "
+                               "UPDATE pg_index SET indisready = true WHERE indrelid = 'public.probe'::regclass")
+    name = catalog.get_roles()[2]
+    catalog.kill(name)
+    catalog.start(name)
+    catalog.make_primary(name)
+    catalog.check_rows()
+    assert not any("discarding the damaged data" in catalog.read_log(name) for name in MEMBERS)
+
+
+def test_rewind_does_not_look_like_damage(catalog):
+    primary, *standbys = catalog.get_roles()
+    fill_probe_table(catalog)
+    receiver_pids = signal_processes(catalog, standbys, "walreceiver", signal.SIGSTOP)
+    get_member(catalog, primary).query(f"INSERT INTO public.probe SELECT generate_series(-20000, {-ROW_COUNT - 1})")
+    catalog.kill(primary)
+    for pid in receiver_pids:
+        os.kill(pid, signal.SIGKILL)
+    catalog.wait_for_leader("catalog", excluded_name=primary)
+    catalog.start(primary)
+    catalog.check_recovery()
+    assert -20000 not in catalog.read_ids(primary)
+    catalog.kill_all()
+    catalog.start(*MEMBERS)
+    catalog.check_recovery()
+    assert not any("is damaged" in catalog.read_log(name) for name in MEMBERS)
+
+
 @pytest.mark.settings(catalog_shared_buffers_bytes="16MiB")
 def test_primary_that_reads_a_changed_byte_steps_down_and_is_cloned(archive):
     contents = write_files(archive, "/data", 300)
@@ -233,6 +265,7 @@ def test_two_differing_members_keep_their_copies_until_the_dispute_is_decided(ar
     if arbiter == "operator":
         archive.run_fta("cluster", "trust-member", primary)
         assert "is damaged" in archive.get_node(name, True)["detail"]
+        wait_until(lambda: any(f"{name}: its copy of the catalog is damaged" in text for text in list_alarms(archive)))
     archive.start(third)
     archive.wait_until_redundant()
     assert [count_stale_rows(archive, name) for name in MEMBERS] == [0, 0, 0]

@@ -114,6 +114,18 @@ BEGIN
   RETURN (SELECT path FROM select_path(id));
 END $$;
 
+-- R10: the second record of liveness. A file without a path is deleted only if its links do not reach the root either.
+CREATE FUNCTION is_linked_to_root(id bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (WITH RECURSIVE walk (ancestor_id) AS (
+            SELECT id
+            UNION
+            SELECT parent_id
+            FROM walk, LATERAL (SELECT * FROM entry_links WHERE has_key(entry_id, ancestor_id) OFFSET 0) link
+            WHERE NOT is_deleted)
+          SELECT count(*) > 0 FROM walk WHERE ancestor_id = 1);
+END $$;
+
 -- Precondition: the namespace is locked. Returns the directory's id, or null if a component is a file, whose name is
 -- then locked. A placeholder has a negative id, and the caller removes it before the commit: it locks an absent name.
 CREATE FUNCTION create_directories(path text, is_placeholder boolean = false) RETURNS bigint LANGUAGE plpgsql AS $$

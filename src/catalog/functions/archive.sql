@@ -1,10 +1,12 @@
 -- The operations of tape_operations.h that a write mount uses.
 
 -- The path for a segment's header, or null if the file is deleted. A move under schema version 1 could take it beyond
--- the limits of common/path.h, for which the largest file leaves no space on a tape.
+-- the limits of common/path.h, for which the largest file leaves no space on a tape. A file whose name is damaged
+-- still goes to tape.
 CREATE FUNCTION select_header_path(id bigint) RETURNS TABLE (header_path text) LANGUAGE sql STABLE
 BEGIN ATOMIC
-  SELECT CASE WHEN octet_length(path) > 4096 OR split_part(path, '/', 66) <> ''
+  SELECT CASE WHEN path IS NULL THEN CASE WHEN is_linked_to_root(id) THEN '/lost+found/' || id END
+              WHEN octet_length(path) > 4096 OR split_part(path, '/', 66) <> ''
               THEN format('/long-paths/%s/%s', id, get_base_name(path)) ELSE path END
   FROM select_path(id);
 END;

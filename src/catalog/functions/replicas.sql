@@ -125,7 +125,7 @@ BEGIN
   IF node IS NULL THEN RETURN array_fill(make_fenced_error('incarnation'), ARRAY[jsonb_array_length(requests)]); END IF;
   PERFORM lock_files(select_ids(requests, '$[*].file_id'));
   WITH offers AS (
-    SELECT offer.*, path IS NOT NULL is_live,
+    SELECT offer.*, CASE WHEN path IS NULL THEN is_linked_to_root(offer.file_id) ELSE true END is_live,
            (SELECT (size, adler32) <> (offer.size, offer.adler32) FROM files
             WHERE has_key(file_id, offer.file_id)) IS NOT TRUE is_valid
     FROM ROWS FROM (jsonb_to_recordset(requests) AS (file_id bigint, replica_id bigint, size bigint, adler32 bigint))
