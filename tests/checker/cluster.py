@@ -99,9 +99,12 @@ class Cluster:
         """Unlike describe_node, this needs no answer from any node."""
         pid = self._find_node(self._read_description(node), node)["pid"]
         try:
-            return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+            command_line = pathlib.Path(f"/proc/{pid}/cmdline").read_bytes()
+            state = pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
         except (FileNotFoundError, ProcessLookupError):
             return False
+        # Another process or thread can reuse the id within a minute. The command line is empty during an exec.
+        return state != "Z" and (not command_line or bytes(self.get_launcher_directory(node).resolve()) in command_line)
 
     def _read_description(self, node: str) -> Record:
         return dict(json.loads((self.get_launcher_directory(node) / "cluster.json").read_text()))
