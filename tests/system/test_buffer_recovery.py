@@ -294,10 +294,15 @@ def test_disks_that_return_after_a_start_without_them_lose_nothing(undrained_clu
     cluster.kill(*names)
     for name in names:
         shutil.move(cluster.get_data_directory(name), tmp_path / name)
+        cluster.run_fta("cluster", "replace-disk", name)
     cluster.up()
     cluster.wait_for_locality(list(contents), ["LOST"])
     for name in names:
-        restart_with_disk(cluster, name, tmp_path / name)
+        cluster.kill(name)
+        shutil.rmtree(cluster.get_data_directory(name))
+        shutil.move(tmp_path / name, cluster.get_data_directory(name))
+        cluster.run_fta("cluster", "replace-disk", name)
+        cluster.up()
     wait_for_two_replicas(cluster, len(contents))
     check_contents(cluster, contents)
     cluster.run_fta("drive", "up", "--all")
