@@ -51,6 +51,12 @@ Candidacy Election::gather_candidacy() const {
 Status Election::nominate_self(const EtcdEntry& sync_entry) {
   Candidacy candidacy = gather_candidacy();
   candidacy.must_win_ties = !candidacy.is_forced;
+  // Otherwise Patroni would take the leader key again and again, and each time interrupt the comparison.
+  const SyncState named = parse_json<SyncState>(sync_entry.value).value_or(SyncState());
+  if (!candidacy.reports.at(node_.name).may_lead && (named.leader == node_.name || named.sync_standby == node_.name)) {
+    FTA_TRY(etcd_.compare_and_set({{"leader", 0}, {"sync", sync_entry.revision}}, "sync",
+                                  format_json(SyncState{"(none)"})));
+  }
   FTA_TRY(check_promotion(candidacy));
   const std::string nomination = format_json(SyncState{.leader = node_.name});
   if (sync_entry.value == nomination) return {};
