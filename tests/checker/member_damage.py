@@ -120,6 +120,14 @@ class MemberDamage:
         except FileNotFoundError:
             return False
 
+    def survives_checkpoint(self) -> bool:
+        """Until a checkpoint, a page that the replay has replaced is intact only in the shared buffers."""
+        def write_buffers() -> bool:
+            write_checkpoint(self._primary, self._member)
+            return True
+        with self.injector.reserve_nodes(self.injector.cluster.list_nodes("catalog")):
+            return self._retry_step(write_buffers) and self.is_on_disk()
+
     def wait_until_verified(self) -> bool:
         """Returns whether the member has had a clean pass that began after the damage, or else reports it."""
         client, node = self.injector.client, Record()
@@ -227,7 +235,8 @@ def damage_stopped_member(structure: str, injector: Injector, generator: random.
         outcome = "led with the page" if damage.steer_leadership() and damage.is_on_disk() else "did not lead with it"
     injector.client.recorder.append("member_damage", outcome=f"stopped, {outcome}")
     # A stale page can have the same visible rows, and hint bits can make pg_xact irrelevant.
-    if damage.wait_until_verified() and kind != "stale_page" and structure != "pg_xact" and damage.is_on_disk():
+    if damage.wait_until_verified() and kind != "stale_page" and structure != "pg_xact" and (
+            damage.is_on_disk() and damage.survives_checkpoint()):
         injector.client.recorder.report("undetected_damage", f"{name} is verified with the damage of fault {fault_id}")
     return fault_id
 
