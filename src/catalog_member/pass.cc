@@ -9,6 +9,7 @@ namespace fta::catalog_member {
 namespace {
 
 constexpr int64_t kStepBlockCount = 256;
+constexpr double kMaxPauseS = 5;  // A step that has waited for an unreachable member has caused no load.
 constexpr int kMaxRetryCount = 5;
 constexpr double kFirstRetryDelayS = 0.01;
 
@@ -45,7 +46,7 @@ Status run_steps(const std::vector<Step>& steps, const PassOptions& options, con
         return status;
       }
       if (options.duty_cycle < 1 && start_s > throttle_at_s)
-        sleep_for((get_monotonic_s() - start_s) * (1 / options.duty_cycle - 1), stop);
+        sleep_for(std::min((get_monotonic_s() - start_s) * (1 / options.duty_cycle - 1), kMaxPauseS), stop);
       if (stop.stop_requested()) return make_error(ErrorCode::cancelled, "a stop was requested");
     }
     return {};

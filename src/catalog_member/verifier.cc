@@ -43,6 +43,7 @@ VerificationState Verifier::get_state() const {
 
 void Verifier::set_situation(CopyStatus copy_status, bool is_primary, bool has_primary) {
   const std::lock_guard lock(mutex_);
+  if (copy_status != CopyStatus::comparable) periodic_pass_stop_.request_stop();
   state_.copy_status = copy_status;
   state_.is_primary = is_primary;
   has_primary_ = has_primary;
