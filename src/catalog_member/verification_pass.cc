@@ -47,15 +47,15 @@ Result<std::string> find_invariant_violation(ConnectionParameters parameters, co
 }
 
 // A primary that writes to a damaged page sends it to all standbys. True if every comparable member has structural
-// damage too, and one of them is verified. The comparison then shows whether it is the same damage.
+// damage too, unless this is a cold start. The comparison then shows whether it is the same damage.
 Result<bool> is_damage_shared(const PassPlan& plan, const PassOptions& options, const std::stop_token& stop) {
-  bool has_verified_peer = false;
+  bool is_running = plan.has_primary;
   for (const auto& [name, state] : plan.peer_states) {
     if (name == plan.name || state.copy_status != CopyStatus::comparable || !plan.members.contains(name)) continue;
     if (!FTA_TRY(check_member_structure(plan.members.at(name), options, stop))) return false;
-    has_verified_peer |= state.is_verified;
+    is_running |= state.is_verified;
   }
-  return has_verified_peer;
+  return is_running;
 }
 
 void compare_differing_peers(const PassPlan& plan, std::vector<PeerEvidence>& peers, const std::stop_token& stop) {
@@ -113,12 +113,12 @@ Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_
   outcome.verdict = judge_copy(plan.origin, peers);
   outcome.is_independent = is_confirmed_independent(plan.origin, peers);
   if (outcome.verdict == Verdict::sole_copy) {
-    if (const auto damage = FTA_TRY(check_member_structure(own, plan.options, stop))) {
-      return PassOutcome{Verdict::damaged, *damage};
-    }
-    const std::string violation = FTA_TRY(find_invariant_violation(own, stop));
-    outcome.verdict = violation.empty() ? Verdict::intact : Verdict::damaged;
-    outcome.reason = "no other copy exists, and its rows are inconsistent: " + violation;
+    const auto damage = FTA_TRY(check_member_structure(own, plan.options, stop));
+    const std::string finding = damage ? *damage : FTA_TRY(find_invariant_violation(own, stop));
+    // A running catalog has no better copy to turn to, and keeps going under an alarm.
+    outcome.verdict = finding.empty() || plan.has_primary ? Verdict::intact : Verdict::damaged;
+    outcome.shared_damage = finding;
+    outcome.reason = "no other copy exists, and it is inconsistent: " + finding;
   }
   return outcome;
 }

@@ -15,6 +15,7 @@ struct PassPlan {
   std::map<std::string, ConnectionParameters> members;  // Including `name`.
   PeerStates peer_states;
   bool ignores_absent_members = false;
+  bool has_primary = false;
   PassOptions options;
   // Called at each difference, because the comparisons that decide it can take long.
   std::function<void(const Comparison&)> on_difference;

@@ -116,7 +116,7 @@ std::optional<PassPlan> Verifier::plan_pass() {
     if (!write_copy_origin(options_.data_directory, record)) return {};
   }
   state_.origin = record.origin;
-  PassPlan plan{options_.name, state_.origin, options_.members, peer_states_, ignores_absent_members_};
+  PassPlan plan{options_.name, state_.origin, options_.members, peer_states_, ignores_absent_members_, has_primary_};
   // A damaged copy that cannot be replaced yet keeps its periodic passes, because a repair on the primary can heal it.
   const bool is_urgent = state_.damage.empty() && (is_pass_requested_ || !verified_at_s_ || !state_.dispute.empty() ||
                                                    (state_.origin != options_.name && can_confirm_independence(plan)));
