@@ -38,6 +38,10 @@ that the users will leave. Of seven short traces at load 3, four met the wait ga
 Half as long tapes alone cut the waits of the long trace at load 2 from 129/307/439 to 43/71/195 (measured at 0.4 instead
 of 0.7): a delete dirties less live data. Under overload most of the work is this amplification.
 
+The real cluster then took 495 s on the trace that had taken 1,018 s (one run). In `month` with a 14-day deadline, the delay
+is unchanged at 11.4 days, but interactive p99 rose from 387 to 2,824 s. `small_month` with 7 days took 7.1 days instead
+of 8.4 (measured with 90%), and refused 89,146 puts.
+
 ## Wrong guesses
 
 - **Priority is enough.** One run took 672 with a tape of six files. Its rewrites waited in the pool's queue behind those
