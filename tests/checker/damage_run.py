@@ -26,7 +26,7 @@ from simulated_cluster import SimulatedCluster
 from storage import summarize_storage
 from versions import get_file_id
 from watchdog import watch_status
-from workload import SimulatedUser, Workload
+from workload import SimulatedUser, Workload, is_refused
 
 VERIFY_INTERVAL_S = 40  # Leaves a damaged primary the time to unlink, purge and reclaim.
 WARM_UP_S = 3
@@ -49,8 +49,10 @@ class KeptFiles:
     def store_files(self, groups: range) -> None:
         def store_group(user: SimulatedUser, group: str) -> None:
             for name in FILE_NAMES:
-                user.mutate("put", path=f"{group}/a/{name}", is_exclusive=True, size=FILE_BYTES,
-                            content_seed=group + name)
+                put = user.mutate("put", path=f"{group}/a/{name}", is_exclusive=True, size=FILE_BYTES,
+                                  content_seed=group + name)
+                if not put["result"] and not is_refused(put):  # Each further one would take its whole timeout too.
+                    return
         self._run_in_groups(groups, store_group)
 
     def change_rows(self) -> None:
@@ -95,6 +97,15 @@ def vacuum_catalog(injector: Injector) -> None:
             open_member(injector.cluster, primary).query("VACUUM")
 
 
+def clear_halt_after_pass(damage: MemberDamage) -> None:
+    cluster = damage.injector.cluster
+    if damage.wait_until_verified() and (
+            halted_nodes := [node for node in cluster.list_nodes() if not cluster.is_running(node)]):
+        damage.injector.client.recorder.append("member_damage", outcome="running, needed clear-halt")
+        cluster.run_launcher("catalog-0", "clear-halt")
+        cluster.change_nodes("start", halted_nodes)
+
+
 def inject_damage(injector: Injector, generator: random.Random, kind: str, structure: str, table: str | None) -> bool:
     """Returns whether the allowance applies, which an `exposure` record then delimits."""
     cluster, workload, files = injector.cluster, injector.workload, KeptFiles(injector.workload)
@@ -105,7 +116,7 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
     damage = MemberDamage(injector, generator, injector.choose_node(generator, "catalog", 0.5), structure, kind,
                           is_running=True, table=table)
     time.sleep(WARM_UP_S)
-    with contextlib.ExitStack() as suspension:
+    with contextlib.ExitStack() as suspension, concurrent.futures.ThreadPoolExecutor(1) as pool:
         if is_idle:
             suspension.enter_context(workload.suspend_users())
         if are_drives_down:
@@ -119,6 +130,8 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
         if not (has_led := damage.was_primary()) and is_steered:
             exposure_start_s = time.monotonic()
             has_led = damage.steer_leadership()
+        recovery = pool.submit(clear_halt_after_pass if has_led and damage.can_halt_cluster() else
+                               MemberDamage.wait_until_verified, damage)
         if is_vacuumed:  # First, because a read marks the index entries of missing rows as dead.
             vacuum_catalog(injector)
         else:
@@ -128,7 +141,7 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
         files.delete_old_directories()
         if not are_drives_down:  # Otherwise the users would fill the buffer.
             suspension.close()
-        damage.wait_until_verified()
+        recovery.result()
         if is_exposed := has_led and not damage.is_caught_by_checksum():
             injector.client.recorder.append("exposure", start_s=exposure_start_s)
         files.read_files()
@@ -138,8 +151,14 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
     return is_exposed
 
 
+def list_damage_reports(client: RecordingClient) -> list[Record]:
+    """Returns what tells an operator of damage that the primary has written back, and so sent to every member."""
+    audit, status = client.fetch_audit() or {}, client.fetch_status() or {}
+    return [*audit.get("violations", []), *(alarm for alarm in status.get("alarms", [])
+                                            if alarm["message"].startswith("all catalog members share this damage"))]
+
+
 def record_run(injector: Injector, index: int) -> None:
-    """Damage that the primary has written back is on every member. It counts as reported if the audit fails."""
     client, cluster, is_exposed = injector.client, injector.cluster, False
 
     def supervise() -> None:
@@ -150,8 +169,8 @@ def record_run(injector: Injector, index: int) -> None:
     with watch_status(client, lambda: describe_members(cluster)):
         injector.workload.run(CLIENT_COUNT, supervise)
     wait_until_recovered(injector)
-    if is_exposed and (audit := client.fetch_audit()) and audit["violations"]:
-        client.recorder.append("damage_reported", audit=audit)
+    if is_exposed and (reports := list_damage_reports(client)):
+        client.recorder.append("damage_reported", reports=reports)
         outcome = "allowance to the end"
     else:
         record_final_state(injector.workload, RECOVERY_TIMEOUT_S, cluster.list_buffer_directories())

@@ -71,6 +71,10 @@ class MemberDamage:
     def is_caught_by_checksum(self) -> bool:
         return self.kind == "changed_byte" and self.structure != "pg_xact"
 
+    def can_halt_cluster(self) -> bool:
+        """A stale page of `tapes` looks like an older catalog."""
+        return (self.kind, self.structure, self._target.relation) == ("stale_page", "table", "tapes")
+
     def was_primary(self) -> bool:
         return self._member == self._primary
 
