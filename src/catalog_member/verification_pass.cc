@@ -49,6 +49,8 @@ Result<std::string> find_invariant_violation(ConnectionParameters parameters, co
 // A primary that writes to a damaged page sends it to all standbys. True if every comparable member has structural
 // damage too, unless this is a cold start. The comparison then shows whether it is the same damage.
 Result<bool> is_damage_shared(const PassPlan& plan, const PassOptions& options, const std::stop_token& stop) {
+  // Another clone would have it too. A primary can miss such damage, because it skips index entries marked as dead.
+  if (plan.has_primary && (plan.origin != plan.name || plan.has_shared_damage)) return true;
   bool is_running = plan.has_primary;
   for (const auto& [name, state] : plan.peer_states) {
     if (name == plan.name || state.copy_status != CopyStatus::comparable || !plan.members.contains(name)) continue;

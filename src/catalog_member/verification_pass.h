@@ -16,6 +16,7 @@ struct PassPlan {
   PeerStates peer_states;
   bool ignores_absent_members = false;
   bool has_primary = false;
+  bool has_shared_damage = false;  // As of the previous pass.
   PassOptions options;
   // Called at each difference, because the comparisons that decide it can take long.
   std::function<void(const Comparison&)> on_difference;

@@ -116,7 +116,8 @@ std::optional<PassPlan> Verifier::plan_pass() {
     if (!write_copy_origin(options_.data_directory, record)) return {};
   }
   state_.origin = record.origin;
-  PassPlan plan{options_.name, state_.origin, options_.members, peer_states_, ignores_absent_members_, has_primary_};
+  PassPlan plan{options_.name,           state_.origin, options_.members,  peer_states_,
+                ignores_absent_members_, has_primary_,  has_shared_damage_};
   // A damaged copy that cannot be replaced yet keeps its periodic passes, because a repair on the primary can heal it.
   const bool is_urgent = state_.damage.empty() && (is_pass_requested_ || !verified_at_s_ || !state_.dispute.empty() ||
                                                    (state_.origin != options_.name && can_confirm_independence(plan)));
@@ -166,6 +167,7 @@ void Verifier::record_outcome(const PassOutcome& outcome, double started_at_s) {
   const std::lock_guard lock(mutex_);
   if (read_copy_origin(options_.data_directory).owner != options_.name || damaged_at_s_ >= started_at_s) return;
   failed_pass_count_ = 0;
+  has_shared_damage_ = !outcome.shared_damage.empty();
   state_.warning =
       outcome.shared_damage.empty() ? "" : "all catalog members share this damage: " + outcome.shared_damage;
   const double duration_s = get_monotonic_s() - started_at_s;

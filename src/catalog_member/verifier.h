@@ -57,6 +57,7 @@ class Verifier {
   double periodic_pass_at_s_ = 0;
   double earliest_pass_at_s_ = 0;
   bool has_primary_ = false;
+  bool has_shared_damage_ = false;
   bool is_pass_requested_ = false;
   bool ignores_absent_members_ = false;
   std::stop_source periodic_pass_stop_;  // A requested pass replaces a periodic one, which is slower.

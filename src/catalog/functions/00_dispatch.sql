@@ -22,6 +22,10 @@ BEGIN
     EXECUTE format('SELECT string_agg(fta.%I(request)::text, '','') FROM jsonb_array_elements($1) request', function_name)
       INTO responses USING requests;
   END IF;
+  -- A lost row can make a function return null, which would shift the responses of the other requests.
+  IF json_array_length(('[' || responses || ']')::json) IS DISTINCT FROM jsonb_array_length(requests) THEN
+    RAISE data_corrupted USING MESSAGE = function_name || ' has no response for one of its requests';
+  END IF;
   -- R1: this WAL record makes the commit wait for the standby, even if the batch only read.
   SET LOCAL synchronous_commit = on;
   PERFORM pg_logical_emit_message(true, 'fta', '');
