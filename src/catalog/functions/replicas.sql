@@ -9,22 +9,38 @@ BEGIN
          AND (SELECT NOT is_archived OR healthy_copy_count = 0 FROM file_states WHERE file_id = id);
 END $$;
 
-CREATE FUNCTION poll_replica_notices(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE
-  node int := lock_incarnation(request);
-  confirmed_ids bigint[] := select_ids(request, '$.confirmed_notice_ids[*]');
-  deferred_ids bigint[] := select_ids(request, '$.deferred_notice_ids[*]');
+CREATE FUNCTION poll_replica_notices_batch(requests jsonb) RETURNS json[] LANGUAGE plpgsql AS $$
+DECLARE node_ids int[] := lock_incarnations(requests);
 BEGIN
-  IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
-  DELETE FROM replica_notices WHERE node_id = node AND notice_id = ANY (confirmed_ids);
-  -- Most polls find nothing, and the next statement is expensive to start.
-  IF NOT EXISTS (SELECT FROM replica_notices WHERE node_id = node) THEN RETURN '[]'; END IF;
-  RETURN to_jsonb(ARRAY(
-    SELECT jsonb_build_object('notice_id', notice_id, 'replica_id', replica_id, 'file_id', file_id, 'state', state,
-                              'needs_copy', state IN ('ingest', 'repack') AND needs_copy(file_id, node))
-    FROM (SELECT * FROM replica_notices WHERE node_id = node AND notice_id NOT IN (SELECT unnest(deferred_ids))
-          ORDER BY notice_id LIMIT (request->>'limit')::int) notices,
-         select_replica_state(file_id, replica_id, is_unlink_order)));
+  DELETE FROM replica_notices
+  WHERE ctid = ANY (ARRAY(
+    SELECT (SELECT ctid FROM replica_notices WHERE node_id = node AND notice_id = confirmed_id::bigint)
+    FROM ROWS FROM (jsonb_array_elements(requests), unnest(node_ids)) polls (request, node),
+         jsonb_path_query(request, '$.confirmed_notice_ids[*]') confirmed_id));
+  RETURN ARRAY(
+    SELECT CASE WHEN node IS NULL THEN make_fenced_error('incarnation')::json ELSE array_to_json(ARRAY(
+      SELECT notice FROM (
+        SELECT notice_id, replica_id, file_id, state,
+               state IN ('ingest', 'repack') AND needs_copy(file_id, node) needs_copy
+        FROM (SELECT * FROM replica_notices
+              WHERE node_id = node AND notice_id IS DISTINCT FROM deferred_ids[width_bucket(notice_id, deferred_ids)]
+              ORDER BY notice_id LIMIT row_limit) notices,
+             select_replica_state(file_id, replica_id, is_unlink_order)) notice)) END
+    FROM (SELECT node, (request->>'limit')::int row_limit,
+                 ARRAY(SELECT jsonb_path_query(request, '$.deferred_notice_ids[*]')::bigint ORDER BY 1) deferred_ids
+          FROM ROWS FROM (jsonb_array_elements(requests), unnest(node_ids)) listed (request, node) OFFSET 0) polls);
+END $$;
+
+CREATE TYPE listed_replica AS (request_number bigint, node_id int, file_id bigint, replica_id bigint);
+
+-- The replicas that the requests list, in order. A request whose element of node_ids is null is left out.
+CREATE FUNCTION parse_replicas(requests jsonb, node_ids int[]) RETURNS listed_replica[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT (number, node, file_id, replica_id)::listed_replica
+               FROM ROWS FROM (jsonb_array_elements(requests), unnest(node_ids))
+                    WITH ORDINALITY calls (request, node, number),
+                    jsonb_to_recordset(request->'replicas') listed (file_id bigint, replica_id bigint)
+               WHERE node IS NOT NULL);
 END $$;
 
 -- ordered_ids are the replicas that this transaction has ordered unlinked.
@@ -36,30 +52,31 @@ BEGIN
                         FROM jsonb_to_recordset(request->'replicas') listed (file_id bigint, replica_id bigint)));
 END $$;
 
--- The replicas of the request that have no row.
-CREATE FUNCTION select_unrecorded_replicas(request jsonb) RETURNS TABLE (file_id bigint, replica_id bigint)
-LANGUAGE sql STABLE
-BEGIN ATOMIC
-  SELECT * FROM jsonb_to_recordset(request->'replicas') listed (file_id bigint, replica_id bigint)
-  WHERE (SELECT count(*) = 0 FROM replicas WHERE file_id = listed.file_id AND replica_id + 0 = listed.replica_id)
-  OFFSET 0;
-END;
+-- Those of `candidates` that have no row.
+CREATE FUNCTION list_unrecorded_replicas(candidates listed_replica[]) RETURNS listed_replica[]
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT listed FROM unnest(candidates) listed
+               WHERE (SELECT count(*) = 0 FROM replicas
+                      WHERE file_id = listed.file_id AND replica_id + 0 = listed.replica_id));
+END $$;
 
 -- Precondition: the files are locked. Explains the unrecorded replicas of existing files, which an old disk, a crash
 -- before a publish or a damaged page leaves. One whose file could be evicted gets the order to unlink it, and its id is
 -- returned. Any other may be the last copy, and is recorded (R7, R10).
-CREATE FUNCTION resolve_unrecorded_replicas(node int, request jsonb) RETURNS bigint[] LANGUAGE plpgsql AS $$
+CREATE FUNCTION resolve_unrecorded_replicas(unrecorded_replicas listed_replica[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE ids record;
 BEGIN
+  IF cardinality(unrecorded_replicas) = 0 THEN RETURN '{}'; END IF;
   WITH unrecorded AS MATERIALIZED (
     SELECT *, (SELECT is_safe_on_tape FROM file_safety WHERE has_key(file_id, listed.file_id))
-    FROM select_unrecorded_replicas(request) listed
+    FROM unnest(unrecorded_replicas) listed
   ), ordered AS (
     INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
-    SELECT replica_id, file_id, node, true FROM unrecorded WHERE is_safe_on_tape RETURNING replica_id
+    SELECT replica_id, file_id, node_id, true FROM unrecorded WHERE is_safe_on_tape RETURNING replica_id
   ), adopted AS (
     INSERT INTO replicas (file_id, replica_id, node_id)
-    SELECT file_id, replica_id, node FROM unrecorded WHERE NOT is_safe_on_tape AND NOT is_file_disputed(file_id)
+    SELECT file_id, replica_id, node_id FROM unrecorded WHERE NOT is_safe_on_tape AND NOT is_file_disputed(file_id)
     ON CONFLICT DO NOTHING RETURNING file_id)
   SELECT ARRAY(TABLE ordered) ordered_replicas, ARRAY(TABLE adopted) adopted_files INTO ids;
   PERFORM reconcile_locked_files(ids.adopted_files);
@@ -69,13 +86,15 @@ END $$;
 CREATE FUNCTION resolve_replicas(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   node int := lock_incarnation(request);
+  listed listed_replica[];
   ordered_ids bigint[];
 BEGIN
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   IF (request->'aborts_uploads')::boolean THEN
     PERFORM abort_uploads(select_ids(request, '$.replicas[*].file_id'));
-    IF lock_files(ARRAY(SELECT file_id FROM select_unrecorded_replicas(request))) <> '{}' THEN
-      ordered_ids := resolve_unrecorded_replicas(node, request);
+    listed := list_unrecorded_replicas(parse_replicas(jsonb_build_array(request), ARRAY[node]));
+    IF lock_files(ARRAY(SELECT file_id FROM unnest(listed))) <> '{}' THEN
+      ordered_ids := resolve_unrecorded_replicas(list_unrecorded_replicas(listed));
     END IF;
   END IF;
   RETURN get_replica_states(request, ordered_ids);
@@ -119,20 +138,20 @@ END $$;
 -- that nothing needs any more is to be evicted, or a slow repair copy would undo a release.
 CREATE FUNCTION publish_replica_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
-  node int := lock_incarnation(requests->0);  -- A batch comes from one process.
+  node_ids int[] := lock_incarnations(requests);
   result record;
 BEGIN
-  IF node IS NULL THEN RETURN array_fill(make_fenced_error('incarnation'), ARRAY[jsonb_array_length(requests)]); END IF;
   PERFORM lock_files(select_ids(requests, '$[*].file_id'));
   WITH offers AS (
-    SELECT offer.*, CASE WHEN path IS NULL THEN is_linked_to_root(offer.file_id) ELSE true END is_live,
+    SELECT offer.*, node_ids[ordinality] node,
+           CASE WHEN path IS NULL THEN is_linked_to_root(offer.file_id) ELSE true END is_live,
            (SELECT (size, adler32) <> (offer.size, offer.adler32) FROM files
-            WHERE has_key(file_id, offer.file_id)) IS NOT TRUE is_valid
+            WHERE has_key(file_id, offer.file_id)) IS NOT TRUE AND node_ids[ordinality] IS NOT NULL is_valid
     FROM ROWS FROM (jsonb_to_recordset(requests) AS (file_id bigint, replica_id bigint, size bigint, adler32 bigint))
          WITH ORDINALITY offer, select_path(offer.file_id)
   ), added AS (
     INSERT INTO replicas (file_id, replica_id, node_id, is_eviction_requested)
-    SELECT DISTINCT ON (file_id) file_id, replica_id, node,
+    SELECT DISTINCT ON (file_id, node) file_id, replica_id, node,
            (SELECT NOT has_recall_job AND is_archived AND is_waiting IS NULL FROM file_states WHERE file_id = offers.file_id)
     FROM offers
     WHERE is_valid AND is_live AND (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND node_id + 0 = node)
@@ -145,7 +164,8 @@ BEGIN
   )
   SELECT array_agg(file_id) FILTER (WHERE is_valid AND is_live) live_ids,
          array_agg(file_id) FILTER (WHERE is_valid AND NOT is_live) deleted_ids,
-         array_agg(CASE WHEN is_valid THEN '{}' ELSE make_error('digest_mismatch', format(
+         array_agg(CASE WHEN is_valid THEN '{}' WHEN node IS NULL THEN make_fenced_error('incarnation')
+                        ELSE make_error('digest_mismatch', format(
            'replica %s does not match the size and Adler-32 of file %s', replica_id, file_id)) END ORDER BY ordinality) responses
   INTO result FROM offers;
   IF result.deleted_ids IS NOT NULL THEN DELETE FROM recall_jobs WHERE file_id = ANY (result.deleted_ids); END IF;
@@ -153,26 +173,29 @@ BEGIN
   RETURN result.responses;
 END $$;
 
-CREATE FUNCTION evict_replicas(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- All states are read before any replica is removed. That cannot evict a pinned file from every node, because its first
+-- available replica is never a spare.
+CREATE FUNCTION evict_replicas_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
-  node int := lock_incarnation(request);
-  file_ids bigint[] := select_ids(request, '$.replicas[*].file_id');
-  replica_ids bigint[] := select_ids(request, '$.replicas[*].replica_id');
+  node_ids int[] := lock_incarnations(requests);
+  candidates listed_replica[] := parse_replicas(requests, node_ids);
+  file_ids bigint[] := ARRAY(SELECT file_id FROM unnest(candidates));
   ordered_ids bigint[];
   repack_ids bigint[];
 BEGIN
-  IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM lock_files(file_ids);
-  ordered_ids := resolve_unrecorded_replicas(node, request);  -- Those of a repeated call.
+  ordered_ids := resolve_unrecorded_replicas(list_unrecorded_replicas(candidates));  -- Those of a repeated call.
   WITH evicted AS (
     DELETE FROM replicas
-    WHERE file_id = ANY (file_ids) AND node_id + 0 = node AND replica_id + 0 = ANY (replica_ids)
-          AND (SELECT state FROM select_replica_state(file_id, replica_id))
-              IN ('cached', 'spare', 'eviction_requested', 'repack_queued')
+    WHERE ctid = ANY (ARRAY(
+      SELECT (SELECT ctid FROM replicas WHERE has_key(file_id, listed.file_id) AND replica_id + 0 = listed.replica_id
+                                              AND node_id + 0 = listed.node_id LIMIT 1)
+      FROM unnest(candidates) listed, select_replica_state(file_id, replica_id)
+      WHERE state IN ('cached', 'spare', 'eviction_requested', 'repack_queued')))
     RETURNING replica_id
   ), notices AS (
     INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
-    SELECT *, node, replica_id IN (TABLE evicted) FROM unnest(replica_ids, file_ids) listed (replica_id, file_id)
+    SELECT replica_id, file_id, node_id, replica_id IN (TABLE evicted) FROM unnest(candidates)
     WHERE replica_id <> ALL (ordered_ids))
   SELECT ordered_ids || ARRAY(TABLE evicted) INTO ordered_ids;
   -- A repack, or a request that waited for pin budget, may now need a recall. Its publish queues the archive jobs again.
@@ -182,7 +205,10 @@ BEGIN
   PERFORM reconcile_locked_files(repack_ids || ARRAY(SELECT file_id FROM stage_files WHERE file_id = ANY (file_ids) AND state = 'submitted'));
   -- A spare replica elsewhere may now be the only one.
   INSERT INTO replica_notices (replica_id, file_id, node_id)
-  SELECT replica_id, file_id, node_id FROM replicas WHERE file_id = ANY (file_ids) AND node_id <> node
-  AND replica_id + 0 > replica_ids[array_position(file_ids, file_id)];
-  RETURN get_replica_states(request, ordered_ids);
+  SELECT other.* FROM unnest(candidates) listed, LATERAL (
+    SELECT replica_id, file_id, node_id FROM replicas
+    WHERE file_id = listed.file_id AND node_id <> listed.node_id AND replica_id + 0 > listed.replica_id OFFSET 0) other;
+  RETURN ARRAY(
+    SELECT CASE WHEN node IS NULL THEN make_fenced_error('incarnation') ELSE get_replica_states(request, ordered_ids) END
+    FROM ROWS FROM (jsonb_array_elements(requests), unnest(node_ids)) calls (request, node));
 END $$;

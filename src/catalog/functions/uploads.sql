@@ -20,7 +20,7 @@ END $$;
 
 CREATE FUNCTION begin_upload_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
-  is_fenced boolean := lock_incarnation(requests->0) IS NULL;  -- A batch comes from one process.
+  gateway_ids int[] := lock_incarnations(requests);
   uptime_s float8 := get_uptime();
   responses jsonb[];
   admitted jsonb[];
@@ -28,14 +28,15 @@ BEGIN
   PERFORM lock_identities(requests);
   SELECT array_agg(coalesce(outcome, '{}')), array_agg(request) FILTER (WHERE outcome IS NULL AND request->'replicas' <> '[]')
   INTO responses, admitted
-  FROM (SELECT request, check_upload(request, is_fenced) outcome FROM jsonb_array_elements(requests) request OFFSET 0) checked;
+  FROM (SELECT request, check_upload(request, node IS NULL) outcome
+        FROM ROWS FROM (jsonb_array_elements(requests), unnest(gateway_ids)) listed (request, node) OFFSET 0) checked;
   INSERT INTO uploads
   SELECT (request->>'file_id')::bigint, ARRAY(SELECT jsonb_path_query(request, '$.replicas[*].replica_id')::bigint),
          ARRAY(SELECT jsonb_path_query(request, '$.replicas[*].node_id')::int), false, uptime_s
   FROM unnest(admitted) request ORDER BY 1 ON CONFLICT DO NOTHING;
   -- Last, because every batch of the process locks this row until its commit.
   INSERT INTO issued_file_ids AS issued
-  SELECT id >> 36, max(id) FROM (SELECT (unnest(admitted)->>'file_id')::bigint id) ids GROUP BY 1
+  SELECT id >> 36, max(id) FROM (SELECT (unnest(admitted)->>'file_id')::bigint id) ids GROUP BY 1 ORDER BY 1
   ON CONFLICT (incarnation) DO UPDATE SET max_file_id = excluded.max_file_id WHERE issued.max_file_id < excluded.max_file_id;
   RETURN responses;
 END $$;
