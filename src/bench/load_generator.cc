@@ -63,14 +63,14 @@ void schedule_operation(LoadRun& run, PutFlow& puts, ReadFlow& reads, const Oper
   const double due_s = run.get_due_s(operation);
   switch (operation.kind) {
     case OperationKind::put:
-      return run.get_put_pool().schedule_task(due_s, [&] { puts.send_put(operation); });
+      return run.get_put_pool(operation).schedule_task(due_s, [&] { puts.send_put(operation); });
     case OperationKind::recall:
-      return run.get_poll_pool().schedule_task(due_s, [&] { reads.send_recall(operation); });
+      return run.get_poll_pool(operation).schedule_task(due_s, [&] { reads.send_recall(operation); });
     case OperationKind::get:
-      return run.get_read_pool().schedule_task(due_s, [&] { reads.send_get(operation); });
+      return run.get_read_pool(operation).schedule_task(due_s, [&] { reads.send_get(operation); });
     case OperationKind::delete_paths:
     case OperationKind::delete_prefix:
-      return run.get_delete_pool().schedule_task(
+      return run.get_delete_pool(operation).schedule_task(
           due_s, [&] { finish_operation(run, operation, send_delete(run, operation)); });
     case OperationKind::set_drives_up:
       return run.get_drive_pool().schedule_task(due_s, [&] {

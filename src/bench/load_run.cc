@@ -26,6 +26,7 @@ LoadRun::LoadRun(const Testbed& testbed, std::span<const Operation> operations, 
   double last_event_s = 0;
   for (const Operation& operation : operations) {
     progress_.push_back({operation.kind == OperationKind::recall ? std::ssize(operation.paths) : 1});
+    user_pools_.try_emplace(operation.user);
     pending_count_ += progress_.back().pending_count;
     outcome_.makespan_s = operation.time_s;
     last_event_s = std::max(last_event_s, operation.time_s + operation.restart_after_s);
@@ -104,7 +105,10 @@ LoadOutcome LoadRun::wait_for_outcome() {
   }
   const double end_s = get_monotonic_s();
   stop_source_.request_stop();
-  for (TaskPool* pool : {&put_pool_, &read_pool_, &poll_pool_, &delete_pool_, &drive_pool_, &kill_pool_}) pool->stop();
+  for (auto& [user, pools] : user_pools_) {
+    for (TaskPool* pool : {&pools.puts, &pools.reads, &pools.polls, &pools.deletes}) pool->stop();
+  }
+  for (TaskPool* pool : {&archive_poll_pool_, &drive_pool_, &kill_pool_}) pool->stop();
   for (const Operation& operation : operations_) {
     if (get_progress(operation).pending_count > 0 && !testbed_.stop.stop_requested()) record_stall(operation, end_s);
   }

@@ -21,11 +21,12 @@ class LoadRun {
   client::CallOptions make_call_options() const;
   client::CallOptions make_call_options(const Operation& operation, OperationKind kind) const;
 
-  // Each kind of request has its own threads, so that a backlog of one delays no other.
-  TaskPool& get_put_pool() { return put_pool_; }
-  TaskPool& get_read_pool() { return read_pool_; }
-  TaskPool& get_poll_pool() { return poll_pool_; }
-  TaskPool& get_delete_pool() { return delete_pool_; }
+  // Each user has its own threads for each kind of request, so that a backlog delays no other user and no other kind.
+  TaskPool& get_put_pool(const Operation& operation) { return user_pools_.at(operation.user).puts; }
+  TaskPool& get_read_pool(const Operation& operation) { return user_pools_.at(operation.user).reads; }
+  TaskPool& get_poll_pool(const Operation& operation) { return user_pools_.at(operation.user).polls; }
+  TaskPool& get_delete_pool(const Operation& operation) { return user_pools_.at(operation.user).deletes; }
+  TaskPool& get_archive_poll_pool() { return archive_poll_pool_; }
   TaskPool& get_drive_pool() { return drive_pool_; }
   TaskPool& get_kill_pool() { return kill_pool_; }
 
@@ -50,6 +51,13 @@ class LoadRun {
     bool has_failed = false;
   };
 
+  struct UserPools {
+    TaskPool puts{256};
+    TaskPool reads{128};
+    TaskPool polls{64};
+    TaskPool deletes{64};
+  };
+
   Progress& get_progress(const Operation& operation) { return progress_[&operation - operations_.data()]; }
   void record_stall(const Operation& operation, double end_s);
 
@@ -62,10 +70,8 @@ class LoadRun {
   int64_t pending_count_ = 0;
   double last_progress_s_ = 0;
   LoadOutcome outcome_;
-  TaskPool put_pool_{256};
-  TaskPool read_pool_{128};
-  TaskPool poll_pool_{64};
-  TaskPool delete_pool_{64};
+  std::map<std::string, UserPools> user_pools_;  // Only the constructor adds entries.
+  TaskPool archive_poll_pool_{1};
   TaskPool drive_pool_{1};  // Keeps the order of the trace.
   TaskPool kill_pool_{4};
   double start_s_ = 0;

@@ -19,7 +19,7 @@ double get_backoff_s(const Operation& put, int retry_count) {
 }  // namespace
 
 PutFlow::PutFlow(LoadRun& run) : run_(run), testbed_(run.get_testbed()) {
-  run_.get_poll_pool().schedule_task(get_monotonic_s(), [this] { poll_unarchived_files(); });
+  run_.get_archive_poll_pool().schedule_task(get_monotonic_s(), [this] { poll_unarchived_files(); });
 }
 
 void PutFlow::send_put(const Operation& put, int retry_count) {
@@ -64,13 +64,13 @@ void PutFlow::handle_refusal(const Operation& put, const Error& error, Interval 
   if (history.is_superseded(put)) {
     testbed_.recorder.add_count("abandoned_puts");
   } else if (error.is_retryable() || history.has_pending_earlier_delete(put, attempt.start_s)) {
-    return run_.get_put_pool().schedule_task(attempt.end_s + get_backoff_s(put, retry_count),
-                                             [this, &put, retry_count] {
-                                               if (!testbed_.history.is_superseded(put))
-                                                 return send_put(put, retry_count + 1);
-                                               testbed_.recorder.add_count("abandoned_puts");
-                                               run_.finish_item(put);
-                                             });
+    return run_.get_put_pool(put).schedule_task(attempt.end_s + get_backoff_s(put, retry_count),
+                                                [this, &put, retry_count] {
+                                                  if (!testbed_.history.is_superseded(put))
+                                                    return send_put(put, retry_count + 1);
+                                                  testbed_.recorder.add_count("abandoned_puts");
+                                                  run_.finish_item(put);
+                                                });
   } else {
     testbed_.recorder.add_count("puts_to_live_path");
   }
@@ -99,8 +99,8 @@ void PutFlow::poll_unarchived_files() {
       unarchived_puts_.push_back(puts[index]);
     }
   }
-  run_.get_poll_pool().schedule_task(poll.end_s + get_poll_interval_s(std::ssize(puts)),
-                                     [this] { poll_unarchived_files(); });
+  run_.get_archive_poll_pool().schedule_task(poll.end_s + get_poll_interval_s(std::ssize(puts)),
+                                             [this] { poll_unarchived_files(); });
 }
 
 bool PutFlow::handle_locality(const Operation& put, std::optional<catalog::Locality> locality, Interval poll) {

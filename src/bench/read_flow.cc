@@ -45,7 +45,7 @@ void ReadFlow::stage_files(const Operation& recall, std::span<const std::string>
     request->waiting_files[paths[index]] = may_hit && is_on_disk(localities->at(index));
   }
   polled_file_count_ += request->file_count;
-  run_.get_poll_pool().schedule_task(get_monotonic_s(), [this, request] { poll_request(request); });
+  run_.get_poll_pool(recall).schedule_task(get_monotonic_s(), [this, request] { poll_request(request); });
 }
 
 void ReadFlow::poll_request(const std::shared_ptr<StageRequest>& request) {
@@ -67,8 +67,8 @@ void ReadFlow::poll_request(const std::shared_ptr<StageRequest>& request) {
     polled_file_count_ -= request->file_count;
     return;
   }
-  run_.get_poll_pool().schedule_task(get_monotonic_s() + get_poll_interval_s(polled_file_count_),
-                                     [this, request] { poll_request(request); });
+  run_.get_poll_pool(recall).schedule_task(get_monotonic_s() + get_poll_interval_s(polled_file_count_),
+                                           [this, request] { poll_request(request); });
 }
 
 // A read follows a failure too: it tells a missing file from an empty one, and from one that can be staged again.
@@ -85,8 +85,9 @@ void ReadFlow::handle_finished_file(const std::shared_ptr<StageRequest>& request
     }
     is_buffer_hit = true;  // If the read succeeds, no tape was involved.
   }
-  run_.get_read_pool().schedule_task(
-      now_s, [this, request, path = file.path, is_buffer_hit] { read_staged_file(*request, path, is_buffer_hit); });
+  run_.get_read_pool(*request->recall).schedule_task(now_s, [this, request, path = file.path, is_buffer_hit] {
+    read_staged_file(*request, path, is_buffer_hit);
+  });
 }
 
 void ReadFlow::read_staged_file(const StageRequest& request, const std::string& path, bool is_buffer_hit) {
@@ -98,8 +99,8 @@ void ReadFlow::read_staged_file(const StageRequest& request, const std::string& 
   if (!outcome || !release) return run_.fail_items(recall, outcome ? release.error() : outcome.error());
   if (outcome != ReadOutcome::not_on_disk) return run_.finish_item(recall);
   testbed_.recorder.add_count("restaged_files");
-  run_.get_poll_pool().schedule_task(get_monotonic_s() + kRestageDelayS,
-                                     [this, &recall, path] { stage_files(recall, std::span(&path, 1), false); });
+  run_.get_poll_pool(recall).schedule_task(get_monotonic_s() + kRestageDelayS,
+                                           [this, &recall, path] { stage_files(recall, std::span(&path, 1), false); });
 }
 
 void ReadFlow::send_get(const Operation& get) {

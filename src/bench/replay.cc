@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
+#include "bench/cpu_meter.h"
 #include "bench/load_generator.h"
 #include "bench/operator_actions.h"
 #include "bench/preload.h"
@@ -83,12 +86,18 @@ Result<Report> run_phases(const Testbed& testbed, const Trace& trace, const Repl
   spdlog::info("Replaying {} operations over {:.0f} s", trace.operations.size(), last_time_s);
   StatusMonitor monitor(testbed, options.progress_interval_s);
   const catalog::ClusterStatus before = FTA_TRY(sample_stable_status(testbed, monitor));
+  CpuMeter cpu_meter(FTA_TRY(CpuMeter::list_role_tags(testbed.directory)));
   const LoadOutcome outcome = FTA_TRY(generate_load(testbed, trace.operations));
+  const std::map<std::string, double> cpu_seconds = cpu_meter.finish_measurement();
   const Result<catalog::ClusterStatus> after = sample_stable_status(testbed, monitor);
   if (!after) record_failure(testbed, "reading the status", after.error());
   const std::optional<double> reclaim_delay_max_s = after ? verify_cluster(testbed, options, monitor) : std::nullopt;
+  Result<catalog::ClusterStatus> last = after ? sample_stable_status(testbed, monitor) : before;
+  if (!last) record_failure(testbed, "reading the final status", last.error());
 
   Report report = testbed.recorder.get_report();
+  report.cpu_seconds = cpu_seconds;
+  if (last) report.repack_written_bytes = std::llround(last->counters["repack_written_bytes"]);
   report.refused_put_count = report.counts["refused_puts"];
   report.makespan_s = outcome.makespan_s;
   report.drain_s = outcome.makespan_s - last_time_s;

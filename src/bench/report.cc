@@ -38,9 +38,12 @@ double compute_percentile(std::vector<double> samples, int percent) {
 
 void summarize_waits(const WaitSamples& samples, Report& report) {
   report.put_latency_p99_s = compute_percentile(samples.put_latencies_s, 99);
+  report.put_latency_max_s = compute_percentile(samples.put_latencies_s, 100);
+  report.archive_wait_p50_s = compute_percentile(samples.archive_waits_s, 50);
   report.archive_wait_p99_s = compute_percentile(samples.archive_waits_s, 99);
   report.interactive_wait_p50_s = compute_percentile(samples.interactive_waits_s, 50);
   report.interactive_wait_p99_s = compute_percentile(samples.interactive_waits_s, 99);
+  report.campaign_wait_p50_s = compute_percentile(samples.campaign_waits_s, 50);
   report.campaign_wait_p99_s = compute_percentile(samples.campaign_waits_s, 99);
   report.delete_latency_max_s = compute_percentile(samples.delete_latencies_s, 100);
   report.counts["put_latencies"] = std::ssize(samples.put_latencies_s);
@@ -83,15 +86,18 @@ std::string format_summary(const Report& report) {
   }
   for (const std::string& description : report.unfinished) add_row("  unfinished", description);
   add_row("Makespan", fmt::format("{:.1f} s, of which {:.1f} s of drain", report.makespan_s, report.drain_s));
-  add_row("Put latency", fmt::format("p99 {:.3f} s", report.put_latency_p99_s));
-  add_row("Archive wait", fmt::format("p99 {:.1f} s", report.archive_wait_p99_s));
+  add_row("Put latency", fmt::format("p99 {:.3f} s, max {:.3f} s", report.put_latency_p99_s, report.put_latency_max_s));
+  add_row("Archive wait",
+          fmt::format("p50 {:.1f} s, p99 {:.1f} s", report.archive_wait_p50_s, report.archive_wait_p99_s));
   add_row("Interactive wait",
           fmt::format("p50 {:.1f} s, p99 {:.1f} s", report.interactive_wait_p50_s, report.interactive_wait_p99_s));
-  add_row("Campaign wait", fmt::format("p99 {:.1f} s", report.campaign_wait_p99_s));
+  add_row("Campaign wait",
+          fmt::format("p50 {:.1f} s, p99 {:.1f} s", report.campaign_wait_p50_s, report.campaign_wait_p99_s));
   add_row("Delete latency",
           report.delete_latency_max_s ? fmt::format("max {:.3f} s", *report.delete_latency_max_s) : "not measured");
-  add_row("Tape", fmt::format("{:.1f} MB archived, {:.1f} MB read, {} mounts", to_megabytes(report.archived_bytes),
-                              to_megabytes(report.tape_read_bytes), report.mount_count));
+  add_row("Tape", fmt::format("{:.1f} MB archived, {:.1f} MB read, {:.1f} MB rewritten, {} mounts",
+                              to_megabytes(report.archived_bytes), to_megabytes(report.tape_read_bytes),
+                              to_megabytes(report.repack_written_bytes), report.mount_count));
   add_row("Reclaim",
           fmt::format("{:.1f} MB dead when the timed part ended; {}", to_megabytes(report.dead_bytes),
                       report.reclaim_delay_max_s ? fmt::format("longest delay {:.1f} s", *report.reclaim_delay_max_s)

@@ -42,25 +42,31 @@ struct Report {
   int64_t unfinished_count = 0;
   double makespan_s = 0;
   double drain_s = 0;
+  double archive_wait_p50_s = 0;
   double archive_wait_p99_s = 0;
   double interactive_wait_p50_s = 0;
   double interactive_wait_p99_s = 0;
+  double campaign_wait_p50_s = 0;
   double campaign_wait_p99_s = 0;
   double put_latency_p99_s = 0;
+  double put_latency_max_s = 0;
   std::optional<double> delete_latency_max_s;
   std::optional<double> reclaim_delay_max_s;
   int64_t dead_bytes = 0;
   int64_t archived_bytes = 0;
   int64_t tape_read_bytes = 0;
+  int64_t repack_written_bytes = 0;  // In the whole run, unlike the other tape figures.
   int64_t mount_count = 0;
+  std::map<std::string, double> cpu_seconds;    // By role.
   std::map<std::string, double> drive_seconds;  // By activity.
   std::map<std::string, int64_t> counts;        // Sample sizes and other totals, by name.
   std::vector<Violation> violations;            // The first few.
   std::vector<std::string> unfinished;          // The first few.
   FTA_FIELDS(Report, meets_gates, missed_gates, violation_count, refused_put_count, unfinished_count, makespan_s,
-             drain_s, archive_wait_p99_s, interactive_wait_p50_s, interactive_wait_p99_s, campaign_wait_p99_s,
-             put_latency_p99_s, delete_latency_max_s, reclaim_delay_max_s, dead_bytes, archived_bytes, tape_read_bytes,
-             mount_count, drive_seconds, counts, violations, unfinished)
+             drain_s, archive_wait_p50_s, archive_wait_p99_s, interactive_wait_p50_s, interactive_wait_p99_s,
+             campaign_wait_p50_s, campaign_wait_p99_s, put_latency_p99_s, put_latency_max_s, delete_latency_max_s,
+             reclaim_delay_max_s, dead_bytes, archived_bytes, tape_read_bytes, repack_written_bytes, mount_count,
+             cpu_seconds, drive_seconds, counts, violations, unfinished)
 
   bool is_successful() const { return violation_count == 0 && unfinished_count == 0; }
 };

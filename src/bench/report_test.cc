@@ -31,6 +31,14 @@ TEST(Report, RecallWaitsAreSplitByUser) {
   EXPECT_EQ(report.campaign_wait_p99_s, 2);
 }
 
+TEST(Report, HasMediansAndTheLongestPut) {
+  Report report;
+  summarize_waits({.put_latencies_s = {1, 9, 2}, .archive_waits_s = {5, 3, 4}, .campaign_waits_s = {8, 6, 7}}, report);
+  EXPECT_EQ(report.put_latency_max_s, 9);
+  EXPECT_EQ(report.archive_wait_p50_s, 4);
+  EXPECT_EQ(report.campaign_wait_p50_s, 7);
+}
+
 TEST(Report, EachGateHoldsAtItsLimitAndFailsAboveIt) {
   const auto check_gate = [](auto field, double limit_s) {
     for (const bool has_faults : {false, true}) {

@@ -141,7 +141,9 @@ struct ArchiveJob {
   uint32_t adler32 = 0;
   int attempt_count = 0;
   std::vector<ReplicaLocation> replicas;  // On live, reconciled nodes; can be empty.
-  FTA_FIELDS(ArchiveJob, file_id, copy_number, path, size, adler32, attempt_count, replicas)
+  bool is_repack = false;
+  double age_s = 0;  // At the claim.
+  FTA_FIELDS(ArchiveJob, file_id, copy_number, path, size, adler32, attempt_count, replicas, is_repack, age_s)
 };
 
 struct ArchiveClaim {

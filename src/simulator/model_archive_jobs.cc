@@ -101,6 +101,7 @@ void ModelCatalog::record_segments(ModelTape& tape, const std::deque<size_t>& fi
   for (const size_t file_index : file_indexes) {
     append_segment(tape, file_index);
     ModelFile& file = files_[file_index];
+    if (tape.is_repack_mount) report.repack_written_bytes += file.size;
     if (file.is_deleted) continue;
     summaries_.remove_job(summarize_archive_job(file_index, get_pool_index(tape), true));
     if (!file.is_archived && std::ranges::all_of(file.copies, &ModelFile::Copy::tape)) {

@@ -1,6 +1,7 @@
 #include "simulator/simulation.h"
 
 #include <cmath>
+#include <numeric>
 #include <queue>
 
 #include "common/clock.h"
@@ -48,12 +49,14 @@ class Simulation {
     double idle_s = report.makespan_s * std::ssize(drives_);
     for (const auto& [activity, duration_s] : report.drive_seconds) idle_s -= duration_s;
     report.drive_seconds["idle"] = idle_s;
+    report.cpu_seconds["scheduler"] = std::reduce(decision_times_us_.begin(), decision_times_us_.end()) / 1e6;
     report.reclaim_delay_max_s.reset();
     if (should_await_reclaim) {
       run_until([&] { return catalog_.dead_bytes == 0; }, state_.settings.reclaim_deadline_s);
       report.unfinished_count += catalog_.dead_bytes > 0;
       report.reclaim_delay_max_s = catalog_.report.reclaim_delay_max_s.value_or(0);
     }
+    report.repack_written_bytes = catalog_.report.repack_written_bytes;
     report.counts["decision_p99_us"] = bench::compute_percentile(decision_times_us_, 99);
     bench::summarize_waits(catalog_.waits, report);
     report.delete_latency_max_s.reset();  // Deletes take no time in the model.

@@ -84,6 +84,11 @@ void Drive::set_faulty(bool is_faulty) {
   on_change_();
 }
 
+void Drive::count_repack_bytes(int64_t file_size) {
+  const std::scoped_lock lock(mutex_);
+  repack_written_bytes_ += file_size;
+}
+
 void Drive::set_loaded_tape(TapeId tape_id) {
   checked_state_ = {};
   {
@@ -115,6 +120,7 @@ void Drive::add_counters(std::map<std::string, double>& counters) const {
   counters["mount_count"] += static_cast<double>(mount_count_);
   counters["tape_read_bytes"] += static_cast<double>(read_bytes_);
   counters["tape_written_bytes"] += static_cast<double>(written_bytes_);
+  counters["repack_written_bytes"] += static_cast<double>(repack_written_bytes_);
   for (const auto& [activity, duration_s] : activity_durations_s_) counters[get_key(activity)] += duration_s;
   counters[get_key(status_.activity)] += get_monotonic_s() - activity_start_s_;
 }

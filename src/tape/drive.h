@@ -33,6 +33,7 @@ class Drive {
 
   void set_activity(catalog::DriveActivity activity);
   void set_faulty(bool is_faulty);
+  void count_repack_bytes(int64_t file_size);
 
   // The sequence number changes exactly when another field does.
   catalog::DriveStatus get_status() const;
@@ -58,6 +59,7 @@ class Drive {
   int64_t mount_count_ = 0;
   int64_t read_bytes_ = 0;
   int64_t written_bytes_ = 0;
+  int64_t repack_written_bytes_ = 0;  // Without framing.
 };
 
 }  // namespace fta::tape

@@ -126,6 +126,7 @@ class WriteSession {
     batch_.segments.push_back(
         {header.file_id, header.copy_number, batch_.end_position, header.get_length(), header.size, header.adler32});
     batch_.end_position = end_position;
+    if (file.job.is_repack) drive_.count_repack_bytes(header.size);
     return true;
   }
 

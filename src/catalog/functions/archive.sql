@@ -154,8 +154,8 @@ BEGIN
   END IF;
   RETURN jsonb_build_object('is_tape_full', is_tape_full, 'is_waiting', is_waiting, 'jobs', ARRAY(
     SELECT (SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'path', header_path, 'size', size,
-                                      'adler32', adler32, 'attempt_count', attempt_count,
-                                      'replicas', replica_locations)
+                                      'adler32', adler32, 'attempt_count', attempt_count, 'is_repack', is_repack,
+                                      'age_s', abs(get_time() - created_at_s), 'replicas', replica_locations)
             FROM file_states, select_header_path(file_id) WHERE has_key(file_id, claimed.file_id))
     FROM (SELECT * FROM archive_jobs WHERE mount_id = mount.mount_id AND claim_id = claim OFFSET 0) claimed
     ORDER BY min(created_at_s) OVER (PARTITION BY dataset_id), dataset_id, created_at_s, file_id));
