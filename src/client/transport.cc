@@ -1,7 +1,6 @@
 #include "client/transport.h"
 
 #include <cmath>
-#include <random>
 
 #include "common/clock.h"
 #include "common/random.h"
@@ -15,11 +14,6 @@ constexpr double kFirstBackoffS = 0.05;
 constexpr double kMaxBackoffS = 2;
 constexpr double kFirstQuickTimeoutS = 5;
 constexpr double kAvoidanceS = 2;
-
-double draw_fraction() {
-  thread_local std::minstd_rand generator(std::random_device{}());
-  return std::uniform_real_distribution<>()(generator);
-}
 
 double compute_backoff_s(double first, int count, double limit) {
   return std::min(std::ldexp(first, std::min(count, 20)), limit);

@@ -7,10 +7,12 @@
 #include "catalog/retry.h"
 #include "common/api.h"
 #include "common/progress.h"
+#include "common/random.h"
 #include "node/audit_route.h"
 #include "node/poll_interval.h"
 #include "tape/drive_worker.h"
 #include "tape/library_audit.h"
+#include "tape/shared_scan.h"
 #include "tape/simulated_drive.h"
 
 namespace fta::tape {
@@ -18,8 +20,19 @@ namespace {
 
 constexpr double kSyncIntervalS = 0.05;
 constexpr double kMinSyncIntervalS = 0.005;  // Lets the changes of many drives share a call.
+constexpr double kMinScanLockTimeoutS = 3;
 
 std::string get_drive_name(const NodeConfig& node, int index) { return fmt::format("{}-drive-{}", node.name, index); }
+
+// Returns once some server of the library has completed a scan that began after `requested_at_s`, in Unix time.
+Status ensure_library_scan(node::NodeContext& context, const LibraryConfig& library, double requested_at_s,
+                           const std::stop_token& stop = {}) {
+  // While one server's scan is slow, about one other server a second starts its own.
+  const auto server_count = std::ranges::count(context.config.nodes, library.name, &NodeConfig::library);
+  const double lock_timeout_s = kMinScanLockTimeoutS + draw_fraction() * static_cast<double>(server_count);
+  return run_shared_scan(
+      {library.directory, requested_at_s, lock_timeout_s}, [&] { return scan_library(context, library); }, stop);
+}
 
 class RunningTapeServer final : public TapeServer {
  public:
@@ -36,8 +49,10 @@ class RunningTapeServer final : public TapeServer {
     context.membership.set_reporter([this](catalog::NodeReport& report) { fill_report(report); });
     sync_thread_ = run_periodically(kMinSyncIntervalS, [this](const std::stop_token& stop) { sync_drives(stop); });
     scan_thread_ = run_periodically(0, [&context, &library](const std::stop_token& stop) {
-      if (!sleep_for(context.config.settings.library_scan_interval_s, stop)) return;
-      if (const Status status = scan_library(context, library); !status) {
+      const double requested_at_s = get_unix_time_s();
+      // Random, or libraries that started together would all list their tapes at the same moments.
+      if (!sleep_for(context.config.settings.library_scan_interval_s * (1 + draw_fraction()) / 2, stop)) return;
+      if (const Status status = ensure_library_scan(context, library, requested_at_s, stop); !status) {
         spdlog::error("the scan of library {} is postponed: {}", library.name, status.error().message);
       }
     });
@@ -133,6 +148,7 @@ class RunningTapeServer final : public TapeServer {
 }  // namespace
 
 Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context) {
+  const double started_at_s = get_unix_time_s();
   const std::vector<LibraryConfig>& libraries = context.config.libraries;
   const auto library = std::find_if(libraries.begin(), libraries.end(),
                                     [&](const LibraryConfig& other) { return other.name == context.node.library; });
@@ -152,7 +168,7 @@ Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context
   }
   const auto registration =
       FTA_TRY(catalog::retry_while_unavailable([&] { return context.get_catalog().call(request); }));
-  FTA_TRY(catalog::retry_while_unavailable([&] { return scan_library(context, *library); }));
+  FTA_TRY(catalog::retry_while_unavailable([&] { return ensure_library_scan(context, *library, started_at_s); }));
   node::add_audit_route(context, [&context, library](bool is_deep, const std::stop_token& stop) {
     return audit_library(context, *library, is_deep, stop);
   });
