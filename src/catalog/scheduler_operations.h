@@ -113,6 +113,8 @@ struct ApplyDecisions {
   std::vector<MountDecision> mounts;
   std::vector<MountId> stopped_mount_ids;
   std::vector<TapeId> repack_tape_ids;
+  // Those of repack_tape_ids that keep the files before their first dead byte.
+  std::vector<TapeId> suffix_repack_tape_ids;
   std::vector<TapeId> rerouted_tape_ids;  // Not sent: each takes a RerouteRecalls.
   std::vector<LibraryCost> library_costs;
   std::optional<std::vector<std::string>> blocked_users;  // If set, replaces the users whose recalls must wait.
@@ -122,8 +124,8 @@ struct ApplyDecisions {
   // one job, so its repack would otherwise wait for pins to expire.
   std::vector<TapeId> unblocked_tape_ids;
   int64_t small_request_file_count = kSmallRequestFileCount;
-  FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, library_costs, blocked_users,
-             expedited_tape_ids, unblocked_tape_ids, small_request_file_count)
+  FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, suffix_repack_tape_ids, library_costs,
+             blocked_users, expedited_tape_ids, unblocked_tape_ids, small_request_file_count)
 };
 
 // Moves up to 2,000 of the tape's recalls to other usable copies. A repeat can move the next 2,000.

@@ -33,7 +33,7 @@ struct TapeInfo {
   int64_t end_position = 0;  // The recorded end of data. Zero: this generation has no label yet.
   int64_t live_file_count = 0;
   int64_t live_bytes = 0;
-  int64_t dead_bytes = 0;      // Payload of deleted and rewritten files, until the relabel is recorded.
+  int64_t dead_bytes = 0;      // Payload of deleted and rewritten files, until their erasure is recorded.
   int64_t detached_bytes = 0;  // Payload of lost copies that no longer occupy it, and await a rewrite in its pool.
   int64_t max_file_bytes = 0;  // The largest file that it has ever held.
   bool is_scratch = false;     // This generation has no segment.
@@ -48,10 +48,17 @@ struct TapeInfo {
   DriveId failed_drive_id;                   // The drive of that mount.
   double verified_at_s = 0;                  // Or when it was labelled.
   int64_t verify_position = 0;               // Where an interrupted verification resumes.
+  // No dead byte precedes it. Unset while this generation of the label has none.
+  std::optional<int64_t> first_dead_position;
+  // A repack moves the files from here on. If positive, the tape is then truncated, and it stays set, like dead_bytes,
+  // until the tail is erased.
+  int64_t repack_position = 0;
+  std::optional<double> prefix_delete_at_s;  // The oldest delete before repack_position, which needs another repack.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths,
              past_end_positions, end_position, live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes,
              is_scratch, is_full, is_repacking, is_disabled, is_disputed, intact_length, oldest_delete_at_s,
-             tail_since_s, retry_at_s, failed_drive_id, verified_at_s, verify_position)
+             tail_since_s, retry_at_s, failed_drive_id, verified_at_s, verify_position, first_dead_position,
+             repack_position, prefix_delete_at_s)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };

@@ -92,12 +92,7 @@ void ModelCatalog::release_jobs(const ModelTape& tape, const std::deque<size_t>&
 }
 
 void ModelCatalog::record_segments(ModelTape& tape, const std::deque<size_t>& file_indexes) {
-  catalog::TapeInfo& info = change_tape(tape.info.tape_id).info;
-  if (info.end_position == 0 && info.oldest_delete_at_s) {
-    const double delay_s = now_s - *std::exchange(info.oldest_delete_at_s, std::nullopt);
-    report.reclaim_delay_max_s = std::max(report.reclaim_delay_max_s.value_or(0), delay_s);
-    dead_bytes -= std::exchange(info.dead_bytes, 0);
-  }
+  record_erasure(tape);
   for (const size_t file_index : file_indexes) {
     append_segment(tape, file_index);
     ModelFile& file = files_[file_index];

@@ -109,18 +109,13 @@ void ModelCatalog::purge_file(size_t file_index) {
   }
 }
 
-void ModelCatalog::add_dead_bytes(ModelTape& tape, int64_t byte_count) {
-  dead_bytes += byte_count;
-  tape.info.dead_bytes += byte_count;
-  tape.info.oldest_delete_at_s = tape.info.oldest_delete_at_s.value_or(now_s);
-}
-
 void ModelCatalog::append_segment(ModelTape& tape, size_t file_index) {
   ModelFile& file = files_[file_index];
   const int64_t position = std::exchange(tape.info.end_position, tape.info.end_position + file.length);
   tape.info.is_scratch = false;
   if (file.is_deleted) {
-    add_dead_bytes(tape, file.size);
+    add_dead_bytes(tape, position, file.size);
+    report.counts["deleted_tape_bytes"] += file.size;
     return;
   }
   remove_segment(file, get_pool_index(tape));
@@ -138,7 +133,8 @@ void ModelCatalog::remove_segment(ModelFile& file, size_t pool_index) {
   tape.segments.erase(copy.position);
   --tape.info.live_file_count;
   tape.info.live_bytes -= file.size;
-  add_dead_bytes(tape, file.size);
+  add_dead_bytes(tape, copy.position, file.size);
+  if (file.is_deleted) report.counts["deleted_tape_bytes"] += file.size;
 }
 
 void ModelCatalog::reconcile_file(size_t file_index) {
@@ -146,7 +142,7 @@ void ModelCatalog::reconcile_file(size_t file_index) {
   bool has_all_copies = true;
   for (size_t pool_index = 0; pool_index < file.copies.size(); ++pool_index) {
     ModelFile::Copy& copy = file.copies[pool_index];
-    if (copy.tape != nullptr && !copy.tape->info.is_repacking) continue;
+    if (copy.tape != nullptr && !copy.is_repacking()) continue;
     has_all_copies = false;
     if (copy.job_created_at_s || !buffer.contains(file_index)) continue;
     copy.job_created_at_s = now_s;
@@ -170,11 +166,7 @@ catalog::SchedulerView ModelCatalog::take_view() {
   catalog::SchedulerView view{.tick = ++tick_, .is_snapshot = tick_ == 1, .now_s = now_s};
   for (const TapeId tape_id : std::exchange(changed_tape_ids_, {})) {
     ModelTape& tape = get_tape(tape_id);
-    if (tape.info.live_file_count == 0 && !tape.info.is_scratch && !tape.mount_kind) {
-      tape.info.end_position = 0;
-      tape.info.is_scratch = true;
-      tape.info.is_full = tape.info.is_repacking = false;
-    }
+    reclaim_tape(tape);
     view.tapes.push_back(tape.info);
   }
   view.queues = summaries_.take_changes();
@@ -192,13 +184,7 @@ void ModelCatalog::apply_decisions(const catalog::ApplyDecisions& decisions) {
   for (const TapeId tape_id : decisions.rerouted_tape_ids) {
     for (const auto& [position, file_index] : std::map(get_tape(tape_id).recall_jobs)) queue_recall(file_index, true);
   }
-  for (const TapeId tape_id : decisions.repack_tape_ids) {
-    ModelTape& tape = change_tape(tape_id);
-    tape.info.is_repacking = !tape.info.is_scratch;
-  }
-  for (const TapeId tape_id : decisions.repack_tape_ids) {
-    for (const auto& [position, file_index] : get_tape(tape_id).segments) reconcile_file(file_index);
-  }
+  start_repacks(decisions);
 }
 
 }  // namespace fta::simulator

@@ -28,6 +28,8 @@ struct ModelFile {
     int64_t position = 0;
     std::optional<double> job_created_at_s;  // Set while it has an archive job, claimed or not.
     bool is_repack_job = false;
+
+    bool is_repacking() const { return tape->info.is_repacking && position >= tape->info.repack_position; }
   };
   struct Request {
     std::string user;
@@ -69,6 +71,7 @@ class ModelCatalog {
   // The drives' operations.
   std::vector<size_t> claim_jobs(ModelTape& tape, Claim& claim);
   void release_jobs(const ModelTape& tape, const std::deque<size_t>& file_indexes);
+  void record_erasure(ModelTape& tape);  // Of the dead bytes after the end of data.
   void record_segments(ModelTape& tape, const std::deque<size_t>& file_indexes);
   // Returns the position and file of the job that a read mount serves next. Precondition: the tape has a job.
   std::pair<int64_t, size_t> select_recall_job(const ModelTape& tape, int64_t head_position) const;
@@ -95,7 +98,9 @@ class ModelCatalog {
   void add_tapes(const bench::Trace& trace);
   void preload_files(const bench::Trace& trace);
   size_t add_file(const std::string& path, int64_t size);
-  void add_dead_bytes(ModelTape& tape, int64_t byte_count);
+  void add_dead_bytes(ModelTape& tape, int64_t position, int64_t byte_count);
+  void start_repacks(const catalog::ApplyDecisions& decisions);
+  void reclaim_tape(ModelTape& tape) const;
   void append_segment(ModelTape& tape, size_t file_index);
   void remove_segment(ModelFile& file, size_t pool_index);
   void purge_file(size_t file_index);

@@ -27,7 +27,8 @@ void ModelCatalog::queue_recall(size_t file_index, bool is_rerouting) {
     const int cost = get_read_cost(*candidate.tape);
     const auto hash = static_cast<uint32_t>(tape_id * tape_id * 2'654'435'761);
     const catalog::TapeInfo& tape = candidate.tape->info;
-    const double deleted_at_s = tape.is_repacking && cost < 900 ? tape.oldest_delete_at_s.value_or(kNever) : kNever;
+    const double deleted_at_s =
+        candidate.is_repacking() && cost < 900 ? tape.oldest_delete_at_s.value_or(kNever) : kNever;
     return std::tuple(is_rerouting && cost >= 900, deleted_at_s, is_current == is_rerouting, cost, hash);
   });
   const ModelFile::Request request = file.requests.empty()

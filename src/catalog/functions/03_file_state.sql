@@ -11,7 +11,7 @@ SELECT *, (SELECT is_alive AND is_ready FROM nodes WHERE node_id = replicas.node
 -- The segments that are not detached. OFFSET 0 keeps the tape lookup a parameterized index scan.
 CREATE VIEW tape_copies AS
 SELECT segments.*, tape.name tape_name, tape.library_id,
-       tape.is_repacking AND NOT is_tape_disputed(tape.tape_id) is_repacking,
+       tape.is_repacking AND position >= tape.repack_position AND NOT is_tape_disputed(tape.tape_id) is_repacking,
        NOT is_damaged AND coalesce(position + length <= tape.intact_length, true) is_healthy
 FROM segments, LATERAL (SELECT * FROM tapes WHERE has_key(tape_id, segments.tape_id) OFFSET 0) tape;
 
@@ -161,12 +161,13 @@ END $$;
 
 -- Updates the tapes' totals for removed segments, given as parallel arrays of their columns and sizes. A detached
 -- segment already counts as dead bytes.
-CREATE FUNCTION record_dead_segments(tape_ids int[], detached_tape_ids int[], sizes bigint[], deleted_at_s float8)
-RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION record_dead_segments(tape_ids int[], detached_tape_ids int[], positions bigint[], sizes bigint[],
+                                     deleted_at_s float8) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE total record;
 BEGIN
-  FOR total IN SELECT tape_id, detached_tape_id, count(*) file_count, sum(size) byte_count
-               FROM unnest(tape_ids, detached_tape_ids, sizes) removed (tape_id, detached_tape_id, size)
+  FOR total IN SELECT tape_id, detached_tape_id, count(*) file_count, sum(size) byte_count, min(position) min_position
+               FROM unnest(tape_ids, detached_tape_ids, positions, sizes)
+                    removed (tape_id, detached_tape_id, position, size)
                GROUP BY tape_id, detached_tape_id ORDER BY coalesce(tape_id, detached_tape_id) LOOP
     IF total.tape_id IS NULL THEN
       UPDATE tapes SET detached_bytes = detached_bytes - total.byte_count
@@ -174,7 +175,10 @@ BEGIN
     ELSE
       UPDATE tapes SET live_file_count = live_file_count - total.file_count, live_bytes = live_bytes - total.byte_count,
                        dead_bytes = dead_bytes + total.byte_count,
-                       oldest_delete_at_s = least(oldest_delete_at_s, deleted_at_s)
+                       oldest_delete_at_s = least(oldest_delete_at_s, deleted_at_s),
+                       first_dead_position = least(first_dead_position, total.min_position),
+                       prefix_delete_at_s = least(prefix_delete_at_s,
+                                                  CASE WHEN total.min_position < repack_position THEN deleted_at_s END)
       WHERE has_key(tape_id, total.tape_id);
     END IF;
   END LOOP;

@@ -8,8 +8,9 @@ SELECT *, is_archived AND pool_ids <@ ARRAY(
           WHERE has_key(tape_id, copy.tape_id) AND live_file_count > 0
                 AND copy.position + copy.length <= least(end_position, intact_length)
                 AND (SELECT count(*) = 0 FROM disputed_tapes WHERE tape_id = copy.tape_id AND file_id = 0)
-                AND (is_repacking OR (SELECT count(*) = 0 FROM archive_jobs
-                                      WHERE file_id = copy.file_id AND copy_number = copy.copy_number)))
+                AND ((is_repacking AND copy.position >= repack_position)
+                     OR (SELECT count(*) = 0 FROM archive_jobs
+                         WHERE file_id = copy.file_id AND copy_number = copy.copy_number)))
   FROM segments copy WHERE has_key(file_id, file_states.file_id) AND NOT is_damaged)
   AND NOT (SELECT is_disputed FROM select_file_dispute(file_id)) is_safe_on_tape
 FROM file_states;

@@ -212,10 +212,11 @@ BEGIN
   END IF;
   WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids)
                    AND ((file_id, copy_number) IN (SELECT file_id, copy_number FROM unnest(live))) IS TRUE
-                   RETURNING file_id, tape_id, detached_tape_id)
-  SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids,
+                   RETURNING file_id, tape_id, detached_tape_id, position)
+  SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids, array_agg(position) positions,
          array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO replaced FROM removed;
-  PERFORM record_dead_segments(replaced.tape_ids, replaced.detached_tape_ids, replaced.sizes, get_time());
+  PERFORM record_dead_segments(replaced.tape_ids, replaced.detached_tape_ids, replaced.positions, replaced.sizes,
+                               get_time());
   INSERT INTO segments (file_id, copy_number, tape_id, position, length)
   SELECT file_id, copy_number, mount.tape_id, position, length FROM unnest(live);
   UPDATE files SET is_archived = true
@@ -252,6 +253,7 @@ BEGIN
     UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, verified_at_s = get_time()
     WHERE has_key(tape_id, tape.tape_id);
   END IF;
+  IF tape.repack_position > 0 THEN PERFORM finish_suffix_repack(tape.tape_id); END IF;
   SELECT count(*) live_count, coalesce(sum(size), 0) live_bytes, max(size) max_file_bytes,
          (SELECT coalesce(sum(size), 0) FROM unnest(written)) - coalesce(sum(size), 0) dead_bytes
   INTO total FROM unnest(swap_in_segments(mount, written));
@@ -260,7 +262,10 @@ BEGIN
                    is_scratch = is_scratch AND cardinality(written) = 0, live_file_count = live_file_count + total.live_count,
                    live_bytes = live_bytes + total.live_bytes, dead_bytes = dead_bytes + total.dead_bytes,
                    max_file_bytes = greatest(max_file_bytes, total.max_file_bytes),
+                   first_dead_position = least(first_dead_position,
+                                               CASE WHEN total.dead_bytes > 0 THEN start_position END),
                    oldest_delete_at_s = least(oldest_delete_at_s, CASE WHEN total.dead_bytes > 0 THEN get_time() END)
   WHERE has_key(tape_id, tape.tape_id);
+  IF tape.is_repacking THEN PERFORM reconcile_locked_files(ARRAY(SELECT file_id FROM unnest(written))); END IF;
   RETURN '{}';
 END $$;

@@ -124,6 +124,7 @@ BEGIN
   SELECT * INTO mount FROM mounts WHERE has_key(mount_id, (request->>'mount_id')::bigint) FOR UPDATE;
   IF NOT FOUND THEN RETURN '{}'; END IF;
   PERFORM remove_mounts(ARRAY[mount.mount_id]);
+  IF (request->'is_tail_erased')::boolean THEN PERFORM finish_suffix_repack(mount.tape_id); END IF;
   UPDATE tapes SET is_full = is_full OR ((request->'is_tape_full')::boolean AND NOT is_scratch),
                    tail_since_s = CASE WHEN NOT (request->'is_tail_erased')::boolean THEN tail_since_s END,
                    oldest_delete_at_s = CASE WHEN NOT (request->'is_tail_erased')::boolean OR dead_bytes > 0 THEN oldest_delete_at_s END,
@@ -148,19 +149,13 @@ BEGIN
   ON CONFLICT (tape_id) DO UPDATE SET start_position = 0, sweep_count = 0, resume_at_uptime_s = 0;
 END $$;
 
-CREATE FUNCTION start_repack(id int) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  UPDATE tapes SET is_repacking = true
-  WHERE has_key(tape_id, id) AND NOT is_repacking AND NOT is_scratch AND NOT is_tape_disputed(id);
-  IF FOUND THEN PERFORM start_sweep(id); END IF;
-END $$;
-
 CREATE FUNCTION report_tape_loss(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE new_length bigint := request->>'intact_length';
 BEGIN
   -- An old disk can hold deleted files that no total counts, so the tape is due for an erase even if it is scratch.
   -- An intact prefix stays where it is, because its pool may have no other space for it.
   UPDATE tapes SET intact_length = new_length, is_repacking = is_repacking OR is_scratch OR new_length = 0, is_full = true,
+                   first_dead_position = 0, repack_position = 0, prefix_delete_at_s = NULL,
                    tail_since_s = coalesce(tail_since_s, get_time()),
                    oldest_delete_at_s = coalesce(oldest_delete_at_s, get_time()),
                    has_salvageable_data = has_salvageable_data OR request @> '{"has_salvageable_data": true}'

@@ -14,11 +14,11 @@ BEGIN
   INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
   SELECT replica_id, file_id, node_id, true FROM removed;
   WITH removed AS (DELETE FROM segments WHERE has_any_key(file_id, file_ids) RETURNING *)
-  SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids,
+  SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids, array_agg(position) positions,
          array_agg(coalesce((SELECT size FROM files WHERE has_key(file_id, removed.file_id)), 0)) sizes
   INTO dead FROM removed;
   DELETE FROM files WHERE has_any_key(file_id, file_ids);
-  PERFORM record_dead_segments(dead.tape_ids, dead.detached_tape_ids, dead.sizes, deleted_at_s);
+  PERFORM record_dead_segments(dead.tape_ids, dead.detached_tape_ids, dead.positions, dead.sizes, deleted_at_s);
   DELETE FROM archive_jobs WHERE has_any_key(file_id, file_ids);
   PERFORM add_tombstones(file_ids);
 END $$;

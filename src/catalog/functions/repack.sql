@@ -1,5 +1,15 @@
 -- Empties tapes and makes them scratch, and returns lost ones to use. See maintenance_operations.h.
 
+-- With keeps_prefix, the files before the first dead byte stay. Without it, a repack of a suffix extends to the tape.
+CREATE FUNCTION start_repack(id int, keeps_prefix boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tapes SET is_repacking = true, prefix_delete_at_s = NULL,
+                   repack_position = coalesce(CASE WHEN keeps_prefix THEN first_dead_position END, 0)
+  WHERE has_key(tape_id, id) AND (NOT is_repacking OR (repack_position > 0 AND NOT keeps_prefix))
+        AND NOT is_scratch AND NOT is_tape_disputed(id);
+  IF FOUND THEN PERFORM start_sweep(id); END IF;
+END $$;
+
 -- Precondition: the files are locked. Takes lost segments off their tape, so that their space can take their rewrites.
 -- If a segment's bytes are absent, its file must be on disk or have a healthy copy that can be read now. Otherwise the
 -- file must be on disk, and survive the loss of one node without the segment. A healthy copy suffices for that case too
@@ -23,11 +33,13 @@ BEGIN
                 WHERE file_id = segments.file_id AND is_available AND NOT (tape.has_salvageable_data AND needs_copy(file_id, node_id)))
                OR (NOT needs_replica AND (SELECT count(*) > 0 FROM tape_copies
                                           WHERE file_id = segments.file_id AND is_healthy AND get_read_cost(tape_id) < 900)))
-    RETURNING file_id, (SELECT size FROM files WHERE file_id = segments.file_id))
-  SELECT array_agg(file_id) file_ids, array_agg(tape.tape_id) tape_ids, array_agg(size) sizes, sum(size) byte_count
+    RETURNING file_id, position, (SELECT size FROM files WHERE file_id = segments.file_id))
+  SELECT array_agg(file_id) file_ids, array_agg(tape.tape_id) tape_ids, array_agg(position) positions,
+         array_agg(size) sizes, sum(size) byte_count
   INTO detached FROM updated;
   IF detached.file_ids IS NULL THEN RETURN; END IF;
-  PERFORM reconcile_locked_files(detached.file_ids), record_dead_segments(detached.tape_ids, '{}', detached.sizes, get_time());
+  PERFORM reconcile_locked_files(detached.file_ids),
+          record_dead_segments(detached.tape_ids, '{}', detached.positions, detached.sizes, get_time());
   UPDATE tapes SET detached_bytes = detached_bytes + detached.byte_count WHERE tape_id = tape.tape_id;
 END $$;
 
@@ -47,7 +59,8 @@ BEGIN
   is_emptying := tape.is_repacking AND NOT is_tape_disputed(tape.tape_id);
   SELECT count(*) row_count, array_agg(file_id) file_ids, max(position) last_position INTO page
   FROM (SELECT * FROM segments WHERE tape_id = sweep.tape_id AND position >= sweep.start_position
-                                     AND (is_emptying OR is_damaged OR position + length > tape.intact_length)
+                                     AND ((is_emptying AND position >= tape.repack_position) OR is_damaged
+                                          OR position + length > tape.intact_length)
         ORDER BY position LIMIT row_limit) listed;
   PERFORM reconcile_files(page.file_ids);
   PERFORM detach_lost_segments((SELECT tapes FROM tapes WHERE tape_id = sweep.tape_id), page.file_ids);
@@ -68,24 +81,52 @@ BEGIN
   RETURN make_item_count(1 + page.row_count);
 END $$;
 
--- Precondition: the lost tape is locked and has no mount. If no lost segment remains on it, moves its end of data back to
--- its last live segment, and lets it take writes again. The new generation fences reports and old disks of the longer tape.
+-- An upper bound of the dead bytes before prefix_length, after which the tape must have no segment.
+CREATE FUNCTION count_gap_bytes(id int, prefix_length bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT greatest(0, prefix_length - get_label_bytes() - coalesce(sum(length), 0))
+          FROM segments WHERE tape_id = id);
+END $$;
+
+-- Precondition: the tape is locked and has no mount. If no segment remains after its truncation limit, moves its end of
+-- data back to its last live segment, and lets it take writes again. What follows is then a tail. The new generation
+-- fences reports and old disks of the longer tape.
 CREATE FUNCTION truncate_tape(tape tapes) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   last_segment segments := get_last_segment(tape.tape_id);
   new_end_position bigint := last_segment.position + last_segment.length;
 BEGIN
-  IF new_end_position <= tape.intact_length IS NOT TRUE OR NOT agrees_with_segments(tape) THEN RETURN false; END IF;
-  -- The gaps between the live segments, less the label, bound the dead bytes that remain. The rest is now a tail.
+  IF new_end_position <= get_truncation_limit(tape) IS NOT TRUE OR NOT agrees_with_segments(tape) THEN
+    RETURN false;
+  END IF;
   UPDATE tapes SET generation = generation + 1, truncated_lengths = truncated_lengths || new_end_position,
                    past_end_positions = past_end_positions || end_position,
                    end_position = new_end_position, last_file_id = last_segment.file_id, intact_length = NULL,
-                   has_salvageable_data = false, is_full = false, verified_at_s = 0, verify_position = 0,
-                   tail_since_s = coalesce(tail_since_s, get_time()),
-                   dead_bytes = least(dead_bytes, greatest(0, new_end_position - get_label_bytes()
-                                                              - (SELECT sum(length) FROM segments WHERE tape_id = tape.tape_id)))
+                   has_salvageable_data = false, is_full = false, tail_since_s = coalesce(tail_since_s, get_time())
   WHERE has_key(tape_id, tape.tape_id);
+  IF tape.is_repacking THEN  -- The dead bytes and their age stay until the tail is erased.
+    UPDATE tapes SET is_repacking = false, repack_position = end_position,
+                     verify_position = least(verify_position, end_position)
+    WHERE has_key(tape_id, tape.tape_id);
+  ELSE
+    UPDATE tapes SET verified_at_s = 0, verify_position = 0,
+                     dead_bytes = least(dead_bytes, count_gap_bytes(tape_id, end_position))
+    WHERE has_key(tape_id, tape.tape_id);
+  END IF;
   RETURN true;
+END $$;
+
+-- Precondition: a mount has erased the locked tape's tail, and has recorded no segment since. If a repack left that
+-- tail, only the deletes in the prefix remain to be reclaimed.
+CREATE FUNCTION finish_suffix_repack(id int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tapes SET (dead_bytes, oldest_delete_at_s, first_dead_position) = (
+                     SELECT least(dead_bytes, count_gap_bytes(id, repack_position)), prefix_delete_at_s,
+                            first_dead_position
+                     WHERE first_dead_position < repack_position
+                     UNION ALL SELECT 0, NULL, NULL WHERE first_dead_position >= repack_position),
+                   repack_position = 0, prefix_delete_at_s = NULL, tail_since_s = NULL
+  WHERE has_key(tape_id, id) AND repack_position > 0 AND NOT is_repacking;
 END $$;
 
 CREATE FUNCTION reclaim_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -102,16 +143,18 @@ BEGIN
   tape_ids := ARRAY(SELECT tape_id FROM tapes
                     WHERE has_any_key(tape_id, tape_ids)
                           AND CASE WHEN live_file_count = 0 THEN is_repacking OR NOT is_scratch
-                                   ELSE intact_length IS NOT NULL AND NOT is_repacking AND NOT is_disabled END
+                                   WHEN get_truncation_limit(tapes) > 0 AND NOT is_disabled
+                                   THEN (get_last_segment(tape_id)).position < get_truncation_limit(tapes) END
                     FOR UPDATE SKIP LOCKED);
   tape_ids := ARRAY(SELECT id FROM unnest(tape_ids) id
                     WHERE (SELECT true FROM mounts WHERE tape_id = id) IS NULL AND NOT is_tape_disputed(id));
   -- The dead bytes and their age stay until the relabel is recorded.
   UPDATE tapes SET generation = generation + 1, past_end_positions = past_end_positions || end_position,
                    truncated_lengths = '{}', end_position = 0, last_file_id = NULL, is_scratch = true, is_full = false,
-                   is_repacking = false, intact_length = NULL, has_salvageable_data = false, verify_position = 0
+                   is_repacking = false, intact_length = NULL, has_salvageable_data = false, verify_position = 0,
+                   first_dead_position = NULL, repack_position = 0, prefix_delete_at_s = NULL
   WHERE has_any_key(tape_id, tape_ids) AND live_file_count = 0 AND agrees_with_segments(tapes);
   GET DIAGNOSTICS reclaimed_count = ROW_COUNT;
   RETURN make_item_count(reclaimed_count + (SELECT count(*) FILTER (WHERE truncate_tape(tapes)) FROM tapes
-                                            WHERE has_any_key(tape_id, tape_ids) AND intact_length IS NOT NULL));
+                                            WHERE has_any_key(tape_id, tape_ids) AND live_file_count > 0));
 END $$;

@@ -126,6 +126,7 @@ CREATE FUNCTION apply_decisions(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS
 DECLARE
   stopped_ids bigint[] := select_ids(request, '$.stopped_mount_ids[*]');
   repack_ids int[] := select_ids(request, '$.repack_tape_ids[*]');
+  suffix_ids int[] := select_ids(request, '$.suffix_repack_tape_ids[*]');
   expedited_ids int[] := select_ids(request, '$.expedited_tape_ids[*]');
   unblocked_ids int[] := select_ids(request, '$.unblocked_tape_ids[*]');
   cost jsonb;
@@ -145,7 +146,8 @@ BEGIN
   END LOOP;
   UPDATE mounts SET should_stop = true
   WHERE mount_id = ANY (ARRAY(SELECT mount_id FROM mounts WHERE mount_id = ANY (stopped_ids) FOR UPDATE SKIP LOCKED));
-  PERFORM start_repack(id) FROM unnest(ARRAY(SELECT tape_id FROM tapes WHERE tape_id = ANY (repack_ids) FOR UPDATE SKIP LOCKED)) id;
+  PERFORM start_repack(id, id = ANY (suffix_ids))
+  FROM unnest(ARRAY(SELECT tape_id FROM tapes WHERE tape_id = ANY (repack_ids) FOR UPDATE SKIP LOCKED)) id;
   PERFORM create_mount(decision) FROM jsonb_array_elements(request->'mounts') decision;
   RETURN '{}';
 END $$;

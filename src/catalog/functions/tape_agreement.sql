@@ -6,13 +6,17 @@ BEGIN
   RETURN (SELECT segments FROM segments WHERE has_key(tape_id, id) ORDER BY position DESC LIMIT 1);
 END $$;
 
+-- The position after which a loss or a repack discards the tape's data, or null.
+CREATE FUNCTION get_truncation_limit(tape tapes) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN (tape).is_repacking THEN (tape).repack_position ELSE (tape).intact_length END;
+
 CREATE FUNCTION agrees_with_segments(tape tapes) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE last_end_position bigint := (SELECT position + length FROM get_last_segment(tape.tape_id));
 BEGIN
   IF last_end_position IS NULL THEN RETURN tape.live_file_count = 0; END IF;
   IF last_end_position > tape.end_position THEN RETURN false; END IF;
   -- A truncation discards all that follows the last segment, so none may be missing.
-  IF last_end_position <= tape.intact_length AND NOT tape.is_repacking THEN
+  IF last_end_position <= get_truncation_limit(tape) THEN
     RETURN tape.live_file_count = (SELECT count(DISTINCT file_id) FROM segments WHERE has_key(tape_id, tape.tape_id));
   END IF;
   RETURN tape.live_file_count > 0;
