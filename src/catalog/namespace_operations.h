@@ -109,6 +109,16 @@ struct BeginUpload {
   FTA_FIELDS(BeginUpload, identity, incarnation, path, may_replace, file_id, replicas)
 };
 
+// Makes `replica` the upload's second replica beside kept_replica_id, and orders the previous one unlinked. Fails with
+// `fenced` if the upload has ended, or if it has a replica with a higher id: this call is then a delayed attempt.
+struct ReplaceUploadReplica {
+  FTA_OPERATION(replace_upload_replica, single, Empty)
+  FileId file_id;
+  ReplicaId kept_replica_id;
+  ReplicaLocation replica;
+  FTA_FIELDS(ReplaceUploadReplica, file_id, kept_replica_id, replica)
+};
+
 // Precondition: every registered replica is synced. Consumes the upload record and creates the missing parents, the
 // name, the file, its replicas and its archive jobs. An empty file needs no BeginUpload. Errors: those of BeginUpload,
 // which abort the upload, and `fenced` if it was aborted before.

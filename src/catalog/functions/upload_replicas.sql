@@ -1,0 +1,24 @@
+-- An open upload outlives the failure of one replica's node. See ReplaceUploadReplica in namespace_operations.h.
+
+CREATE FUNCTION replace_upload_replica(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  id bigint := request->>'file_id';
+  kept_id bigint := request->>'kept_replica_id';
+  new_id bigint := request#>>'{replica,replica_id}';
+  upload uploads;
+BEGIN
+  SELECT * INTO upload FROM uploads WHERE has_key(file_id, id) AND NOT is_aborted FOR UPDATE;
+  IF NOT FOUND OR kept_id <> ALL (upload.replica_ids) OR new_id < ANY (upload.replica_ids) THEN
+    RETURN make_fenced_error('upload');
+  END IF;
+  IF new_id = ANY (upload.replica_ids) THEN RETURN '{}'; END IF;
+  INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
+  SELECT replica_id, id, node_id, true FROM unnest(upload.replica_ids, upload.node_ids) replaced (replica_id, node_id)
+  WHERE replica_id <> kept_id;
+  UPDATE uploads
+  SET replica_ids = ARRAY[kept_id, new_id],
+      node_ids = ARRAY[node_ids[array_position(replica_ids, kept_id)], (request#>>'{replica,node_id}')::int],
+      revoked_replica_ids = revoked_replica_ids || array_remove(replica_ids, kept_id)
+  WHERE has_key(file_id, id);
+  RETURN '{}';
+END $$;
