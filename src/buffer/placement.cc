@@ -66,6 +66,15 @@ std::vector<const NodeInfo*> rank_nodes(std::span<const NodeInfo> nodes, const P
   return ranking;
 }
 
+std::vector<NodeId> draw_peers(std::span<const NodeInfo> nodes, const std::string& excluded_domain, size_t count,
+                               std::mt19937_64& random) {
+  std::vector<NodeId> node_ids;
+  for (const NodeInfo* node : rank_nodes(nodes, {.size = 1}, random)) {
+    if (node_ids.size() < count && node->failure_domain != excluded_domain) node_ids.push_back(node->node_id);
+  }
+  return node_ids;
+}
+
 double draw_read_cost(const NodeInfo& node, std::mt19937_64& random) {
   const double load = get_load(node);
   return std::exponential_distribution(1 / (load * load * load))(random);

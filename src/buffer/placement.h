@@ -30,6 +30,10 @@ inline bool accepts_replicas(const catalog::NodeInfo& node) {
 std::vector<const catalog::NodeInfo*> rank_nodes(std::span<const catalog::NodeInfo> nodes,
                                                  const PlacementRequest& request, std::mt19937_64& random);
 
+// Draws up to `count` of the nodes that accept replicas outside `excluded_domain`, weighted like rank_nodes.
+std::vector<NodeId> draw_peers(std::span<const catalog::NodeInfo> nodes, const std::string& excluded_domain,
+                               size_t count, std::mt19937_64& random);
+
 // A reader takes the replica whose node draws the lowest cost. Streams accumulate on a slow node, which then wins
 // rarely.
 double draw_read_cost(const catalog::NodeInfo& node, std::mt19937_64& random);

@@ -9,6 +9,8 @@
 #include "buffer/peers.h"
 #include "buffer/placement.h"
 #include "buffer/upload.h"
+#include "common/clock.h"
+#include "common/random.h"
 #include "node/context.h"
 
 namespace fta::buffer {
@@ -20,6 +22,9 @@ using catalog::ReplicaLocation;
 constexpr int kUploadReplicaCount = 2;
 // In a larger cluster that is full, a list of nodes for each refusal would overload the catalog.
 constexpr size_t kMaxRefreshedNodeCount = 32;
+constexpr size_t kPreferredPeerCount = 8;
+constexpr int kMinSampledBufferNodeCount = 32;  // With fewer, all are candidates for each upload.
+constexpr double kMeanRedrawIntervalS = 30;
 
 bool is_member(const catalog::Membership& membership, const std::string& url) {
   return std::ranges::any_of(membership.get_nodes()->nodes,
@@ -157,7 +162,10 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   if (size.value_or(1) <= 0) return make_error(ErrorCode::invalid_argument, "size {} is not positive", *size);
   const auto cached_list = context_.membership.get_nodes();
   std::set<NodeId> unavailable_ids;
-  auto upload = place_upload(*cached_list, size, unavailable_ids);
+  if (context_.config.settings.buffer_nodes >= kMinSampledBufferNodeCount) {
+    if (auto upload = place_upload(select_preferred_nodes(*cached_list), size, unavailable_ids)) return upload;
+  }
+  auto upload = place_upload(cached_list->nodes, size, unavailable_ids);
   if (upload || upload.error().code == ErrorCode::too_large) return upload;
   if (upload.error().code == ErrorCode::buffer_full && cached_list->nodes.size() > kMaxRefreshedNodeCount)
     return upload;
@@ -175,10 +183,29 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   if (candidate_urls.empty()) return upload;
   spdlog::debug("placing an upload again, for {} more nodes: {}", candidate_urls.size(), upload.error().message);
   peers_->wait_until_reachable(candidate_urls, settings.peer_timeout_s);
-  return place_upload(*current_list, size, unavailable_ids);
+  return place_upload(current_list->nodes, size, unavailable_ids);
 }
 
-Result<std::unique_ptr<Upload>> ReplicaClient::place_upload(const catalog::NodeList& list, std::optional<int64_t> size,
+std::vector<NodeInfo> ReplicaClient::select_preferred_nodes(const catalog::NodeList& list) {
+  const std::lock_guard lock(preferred_mutex_);
+  if (get_monotonic_s() >= redraw_at_s_) {
+    std::mt19937_64 random(std::random_device{}());
+    preferred_ids_ = draw_peers(list.nodes, context_.node.failure_domain, kPreferredPeerCount, random);
+    // While few nodes are ready, as during a start, every gateway would prefer the same ones.
+    if (std::ranges::count_if(list.nodes, accepts_replicas) > context_.config.settings.buffer_nodes / 2) {
+      redraw_at_s_ = get_monotonic_s() + kMeanRedrawIntervalS * (0.5 + draw_fraction());
+    }
+    preferred_ids_.push_back(context_.membership.get_node_id());
+  }
+  std::vector<NodeInfo> nodes;
+  for (const NodeId node_id : preferred_ids_) {
+    if (const NodeInfo* node = find_node(list, node_id)) nodes.push_back(*node);
+  }
+  return nodes;
+}
+
+Result<std::unique_ptr<Upload>> ReplicaClient::place_upload(std::span<const NodeInfo> nodes,
+                                                            std::optional<int64_t> size,
                                                             std::set<NodeId>& unavailable_ids) {
   catalog::Membership& membership = context_.membership;
   const PlacementRequest placement{.size = size.value_or(1),
@@ -186,7 +213,7 @@ Result<std::unique_ptr<Upload>> ReplicaClient::place_upload(const catalog::NodeL
                                    .local_node_id = membership.get_node_id(),
                                    .local_available_bytes = local_->table.get_report().ingest_available_bytes};
   auto upload = std::make_unique<ReplicatedUpload>(membership.get_id_generator().generate_id<FileId>(), size);
-  FTA_TRY(place_replicas(list.nodes, placement, [&](const NodeInfo& node) -> Status {
+  FTA_TRY(place_replicas(nodes, placement, [&](const NodeInfo& node) -> Status {
     const ReplicaKey key{membership.get_id_generator().generate_id<ReplicaId>(), upload->id};
     auto sink = open_sink(node, {.key = key, .size = size});
     if (!sink && sink.error().code == ErrorCode::unavailable) unavailable_ids.insert(node.node_id);

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -81,8 +83,11 @@ class ReplicaClient {
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
 
  private:
+  // Returns the local node and a few peers, which are drawn again from time to time. With all nodes as candidates,
+  // every gateway would rank them all for each upload, and keep a connection to each.
+  std::vector<catalog::NodeInfo> select_preferred_nodes(const catalog::NodeList& list);
   // One attempt. Adds the nodes that do not answer to `unavailable_ids`.
-  Result<std::unique_ptr<Upload>> place_upload(const catalog::NodeList& list, std::optional<int64_t> size,
+  Result<std::unique_ptr<Upload>> place_upload(std::span<const catalog::NodeInfo> nodes, std::optional<int64_t> size,
                                                std::set<NodeId>& unavailable_ids);
   Result<std::unique_ptr<ReplicaReader>> open_replica(NodeId node_id, const ReadRequest& request);
   Result<std::unique_ptr<ReplicaSink>> open_sink(const catalog::NodeInfo& node, const SinkRequest& request);
@@ -91,6 +96,9 @@ class ReplicaClient {
   node::NodeContext& context_;
   LocalReplicas* const local_;
   std::unique_ptr<Peers> peers_;
+  std::mutex preferred_mutex_;
+  std::vector<NodeId> preferred_ids_;
+  double redraw_at_s_ = 0;
 };
 
 }  // namespace fta::buffer
