@@ -125,6 +125,7 @@ Result<Report> replay_on_cluster(const Trace& trace, const ReplayOptions& option
 }  // namespace
 
 Result<Report> replay_trace(const Trace& trace, const ReplayOptions& options, const std::stop_token& stop) {
+  if (options.uses_running_cluster) return replay_on_cluster(trace, options, stop);
   if (launcher::read_cluster_config(options.directory)) {
     return make_error(ErrorCode::already_exists, "{} already holds a cluster; a replay needs a new directory",
                       options.directory.string());

@@ -11,6 +11,9 @@ namespace fta::bench {
 
 struct ReplayOptions {
   std::filesystem::path directory;  // Must not hold a cluster. Keeps the stopped cluster's data and logs.
+  // Instead, `directory` is that of the host with all libraries of an empty, running cluster. It keeps its settings and
+  // keeps running, and only this host's nodes are killed and metered.
+  bool uses_running_cluster = false;
   bool skips_reclaim = false;
   bool verifies_all = false;
   std::optional<double> stall_timeout_s;  // Empty: derived from the drive's timings and the largest file.

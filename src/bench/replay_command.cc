@@ -13,6 +13,8 @@ CLI::App* add_replay_command(CLI::App& app, ReplayArguments& arguments) {
   command->add_option("--dir", options.directory, "A new directory for the cluster")->required();
   command->add_option("--report", arguments.report_path, "Where to write the JSON report")->required();
   command->add_option("--set", arguments.assignments, "KEY=VALUE; overrides the header")->allow_extra_args(false);
+  command->add_flag("--running", options.uses_running_cluster, "Use the empty cluster that runs in --dir")
+      ->excludes("--set");
   command->add_flag("--skip-reclaim", options.skips_reclaim, "Do not wait for deleted tape space");
   command->add_flag("--verify-all", options.verifies_all, "Evict and recall every written file, not a 5% sample");
   command->add_option("--stall-timeout-s", options.stall_timeout_s, "End a phase after this long without progress")
