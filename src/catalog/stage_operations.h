@@ -39,14 +39,16 @@ struct StageFile {
   std::optional<double> finished_at_s;
   std::string error;
   std::vector<std::string> other_spellings;
-  FTA_FIELDS(StageFile, path, state, finished_at_s, error, other_spellings)
+  std::string key;  // Identifies the file within its request. Pages are sorted by it.
+  FTA_FIELDS(StageFile, path, state, finished_at_s, error, other_spellings, key)
 };
 
 struct StagePage {
   double created_at_s = 0;
   std::vector<StageFile> files;
   std::string next_cursor;  // Empty on the last page.
-  FTA_FIELDS(StagePage, created_at_s, files, next_cursor)
+  std::string version;      // For GetStageChanges.
+  FTA_FIELDS(StagePage, created_at_s, files, next_cursor, version)
 };
 
 // Errors: not_found.
@@ -57,6 +59,23 @@ struct GetStageRequest {
   std::string cursor;
   int limit = 10'000;
   FTA_FIELDS(GetStageRequest, request_id, user, cursor, limit)
+};
+
+struct StageChanges {
+  bool needs_reload = false;  // Files were added or removed, or more than `limit` have changed.
+  std::vector<StageFile> files;
+  std::string version;  // Empty if `files` is.
+  FTA_FIELDS(StageChanges, needs_reload, files, version)
+};
+
+// The files that have changed since the call that returned `version`. Errors: not_found.
+struct GetStageChanges {
+  FTA_OPERATION(get_stage_changes, batched, StageChanges)
+  std::string request_id;
+  std::string user;
+  std::string version;
+  int limit = 10'000;
+  FTA_FIELDS(GetStageChanges, request_id, user, version, limit)
 };
 
 // Cancels waiting files and drops pins. Errors: not_found; invalid_argument, with no change, for a path that is not in

@@ -7,6 +7,7 @@
 
 #include "buffer/buffer_node.h"
 #include "gateway/cleanup_queue.h"
+#include "gateway/stage_status_cache.h"
 #include "node/context.h"
 
 namespace fta::gateway {
@@ -28,6 +29,7 @@ struct Gateway {
   GatewayMetrics metrics;
   http::Client external_client;  // For third-party copy. It has no token of this cluster.
   CleanupQueue cleanups;
+  StageStatusCache stage_statuses;
 
   const Settings& get_settings() const { return context.config.settings; }
   catalog::Catalog& get_catalog() const { return context.get_catalog(); }

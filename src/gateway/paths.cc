@@ -1,5 +1,6 @@
 #include "gateway/paths.h"
 
+#include "common/json.h"
 #include "common/path.h"
 #include "http/message.h"
 
@@ -26,6 +27,17 @@ Status check_not_reserved(std::string_view path) {
     }
   }
   return {};
+}
+
+constexpr char kEncodedSpellingPrefix = '\x01';
+
+std::string encode_spelling(const std::string& text) {
+  return !text.empty() && is_printable_text(text) ? text : kEncodedSpellingPrefix + format_json(text);
+}
+
+std::string decode_spelling(const std::string& spelling) {
+  if (!spelling.starts_with(kEncodedSpellingPrefix)) return spelling;
+  return parse_json<std::string>(spelling.substr(1)).value_or(spelling);
 }
 
 }  // namespace fta::gateway

@@ -1,7 +1,6 @@
 #include "gateway/stage_requests.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
 #include "catalog/stage_operations.h"
@@ -16,7 +15,6 @@ namespace fta::gateway {
 namespace {
 
 constexpr size_t kMaxStageFileCount = 1'000'000;
-constexpr char kEncodedSpellingPrefix = '\x01';
 
 // The member names are those of the Tape REST API.
 struct RequestedFile {
@@ -35,16 +33,6 @@ Result<std::string> get_request_owner(const Call& call) {
   if (call.principal.has_permission(auth::Permission::admin)) return "";
   FTA_TRY(require_stage_scope(call));
   return call.principal.subject;
-}
-
-// The catalog cannot store NUL, and takes an empty spelling for the canonical one, so such text is stored as JSON.
-std::string encode_spelling(const std::string& text) {
-  return !text.empty() && is_printable_text(text) ? text : kEncodedSpellingPrefix + format_json(text);
-}
-
-std::string decode_spelling(const std::string& spelling) {
-  if (!spelling.starts_with(kEncodedSpellingPrefix)) return spelling;
-  return parse_json<std::string>(spelling.substr(1)).value_or(spelling);
 }
 
 // Returns the key of `text` in a request. A malformed path is a member too, so that a poll can report its failure.
@@ -131,23 +119,6 @@ Status remove_request(catalog::Catalog& catalog, const catalog::DeleteStageReque
   return {};
 }
 
-std::string format_stage_file(const catalog::StageFile& file, int64_t started_at_s) {
-  json::object object{{"path", decode_spelling(file.path)},
-                      {"state", boost::to_upper_copy(std::string(get_name(file.state)))}};
-  if (file.finished_at_s) {
-    object["startedAt"] = started_at_s;
-    object["finishedAt"] = static_cast<int64_t>(*file.finished_at_s);
-  }
-  // For gfal2, any "error" member means failure.
-  if (file.state == catalog::StageState::failed) object["error"] = file.error;
-  std::string entries = json::serialize(object);
-  for (const std::string& spelling : file.other_spellings) {
-    object["path"] = decode_spelling(spelling);
-    entries += "," + json::serialize(object);
-  }
-  return entries;
-}
-
 // Lets a client that evicts a file and then looks it up see the result. A reader or another user's pin can delay the
 // eviction indefinitely, so the wait is short and its expiry is no error.
 Status wait_for_eviction(const Call& call, std::vector<std::string> paths) {
@@ -197,25 +168,27 @@ Status create_stage_request(const Call& call) {
 }
 
 Status poll_stage_request(const Call& call, const std::string& request_id) {
-  catalog::GetStageRequest operation{request_id, FTA_TRY(get_request_owner(call))};
+  catalog::Catalog& catalog = call.gateway.get_catalog();
+  const std::string user = FTA_TRY(get_request_owner(call));
+  const auto status = FTA_TRY(call.gateway.stage_statuses.fetch_status(catalog, request_id, user));
   StreamedResponse response(call.exchange, 200, "application/json");
   FTA_TRY(response.append(fmt::format(R"({{"id":{},"files":[)", format_json(request_id))));
-  int64_t created_at_s = 0;
   int64_t completed_at_s = 0;
   bool is_complete = true;
-  const char* separator = "";
-  do {
-    const catalog::StagePage page = FTA_TRY(call.gateway.get_catalog().call(operation));
-    created_at_s = static_cast<int64_t>(page.created_at_s);
-    for (const catalog::StageFile& file : page.files) {
-      FTA_TRY(response.append(std::exchange(separator, ",") + format_stage_file(file, created_at_s)));
-      is_complete = is_complete && file.state != catalog::StageState::submitted;
-      completed_at_s = std::max(completed_at_s, static_cast<int64_t>(file.finished_at_s.value_or(created_at_s)));
-    }
-    operation.cursor = page.next_cursor;
-  } while (!operation.cursor.empty());
+  size_t skipped_bytes = 1;  // The first comma.
+  const auto append_block = [&](const StageBlock& block) {
+    is_complete = is_complete && block.get_completion_time_s();
+    completed_at_s = std::max(completed_at_s, block.get_completion_time_s().value_or(0));
+    return response.append(block.get_text().substr(std::exchange(skipped_bytes, 0)));
+  };
+  for (const auto& block : status->blocks) FTA_TRY(append_block(*block));
+  for (std::string cursor = status->next_cursor; !cursor.empty();) {
+    const catalog::StagePage page = FTA_TRY(catalog.call(catalog::GetStageRequest{request_id, user, cursor}));
+    if (!page.files.empty()) FTA_TRY(append_block(StageBlock(page.files, status->created_at_s)));
+    cursor = page.next_cursor;
+  }
   const std::string completion = is_complete ? fmt::format(R"(,"completedAt":{})", completed_at_s) : "";
-  FTA_TRY(response.append(fmt::format(R"(],"createdAt":{0},"startedAt":{0}{1}}})", created_at_s, completion)));
+  FTA_TRY(response.append(fmt::format(R"(],"createdAt":{0},"startedAt":{0}{1}}})", status->created_at_s, completion)));
   return response.finish_body();
 }
 

@@ -40,3 +40,16 @@ def test_each_node_evicts_polls_and_publishes_its_own_replicas(catalog):
     assert get_error_codes(catalog.call_batch("publish_replica", offers)) == ["fenced", None, None]
     assert {replica["replica_id"]: replica["node_id"] for replica in catalog.look_up("/cached")["replicas"]} == {
         offers[1]["replica_id"]: catalog.buffers[1]["node_id"], offers[2]["replica_id"]: catalog.buffers[0]["node_id"]}
+
+
+def test_conflicting_commits_of_one_batch_take_effect_in_some_order(catalog):
+    catalog.put("/a/old")
+    first, rival, below, reused = (catalog.begin_upload(path) | {"may_replace": False}
+                                   for path in ("/a/new", "/a/new", "/a/new/below", "/a/other"))
+    responses = catalog.call_batch("commit_upload",
+                                   [first, first, rival, below, reused | {"identity": first["identity"]}])
+    assert get_error_codes(responses) == [None, None, "already_exists", "not_a_directory", "invalid_argument"]
+    assert responses[0] == responses[1]
+    assert len(catalog.look_up("/a/new")["replicas"]) == 2
+    assert catalog.query("SELECT DISTINCT file_id FROM replica_notices WHERE is_unlink_order ORDER BY 1") == [
+        (request["file_id"],) for request in (rival, below, reused)]

@@ -8,11 +8,6 @@ CREATE FUNCTION get_base_name(path text) RETURNS text LANGUAGE sql IMMUTABLE RET
 CREATE FUNCTION get_parent_path(path text) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN left(path, -length(split_part(path, '/', -1)) - 1);
 
-CREATE FUNCTION lock_namespace(is_exclusive boolean) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  IF is_exclusive THEN PERFORM pg_advisory_xact_lock(1, 1); ELSE PERFORM pg_advisory_xact_lock_shared(1, 1); END IF;
-END $$;
-
 -- Fails the request. The other requests of its batch are repeated without it.
 CREATE FUNCTION raise_name_damage(directory_id bigint, entry_name text) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -54,46 +49,45 @@ END $$;
 CREATE TYPE resolution AS (entry_id bigint, class_id int, is_protected boolean, is_below_file boolean,
                            parent_id bigint);
 
+-- Returns one row. The planner inlines it in a FROM clause.
+CREATE FUNCTION select_resolution(path text) RETURNS SETOF resolution LANGUAGE sql STABLE
+BEGIN ATOMIC
+  WITH RECURSIVE walk (entry_id, class_id, is_protected, parent_id, components) AS (
+    SELECT coalesce(entry_id, raise_name_damage(0, '/' || left(path, 0))), class_id, is_protected, NULL::bigint,
+           string_to_array(substr(path, 2), '/')
+    FROM (SELECT) start LEFT JOIN (SELECT * FROM entries WHERE has_key(entry_id, 1::bigint) LIMIT 1) root ON true
+    UNION ALL
+    SELECT child.entry_id, coalesce(child.class_id, walk.class_id), walk.is_protected OR child.is_protected IS TRUE,
+           walk.entry_id, components[2:]
+    FROM walk LEFT JOIN LATERAL (SELECT * FROM select_child(walk.entry_id, components[1]) LIMIT 1) child ON true
+    WHERE cardinality(components) > 0 AND NOT is_file_id(walk.entry_id))
+  SELECT CASE WHEN cardinality(components) = 0 THEN entry_id END, class_id, is_protected,
+         cardinality(components) > 0 AND entry_id IS NOT NULL, CASE WHEN cardinality(components) = 0 THEN parent_id END
+  FROM walk WHERE cardinality(components) = 0 OR is_file_id(entry_id) IS NOT FALSE LIMIT 1;
+END;
+
 CREATE FUNCTION resolve_path(path text) RETURNS resolution LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  result resolution;
-  component text;
-  child record;
+DECLARE result resolution;
 BEGIN
-  SELECT entry_id, class_id, is_protected, false INTO result FROM entries WHERE has_key(entry_id, 1::bigint);
-  IF NOT FOUND THEN PERFORM raise_name_damage(0, '/'); END IF;
-  FOREACH component IN ARRAY string_to_array(substr(path, 2), '/') LOOP
-    result.is_below_file := is_file_id(result.entry_id) IS TRUE;
-    IF result.entry_id IS NULL OR result.is_below_file THEN
-      RETURN (NULL, result.class_id, result.is_protected, result.is_below_file, NULL)::resolution;
-    END IF;
-    result.parent_id := result.entry_id;
-    SELECT entry_id, class_id, is_protected INTO child FROM select_child(result.entry_id, component);
-    result.entry_id := child.entry_id;
-    result.class_id := coalesce(child.class_id, result.class_id);
-    result.is_protected := result.is_protected OR child.is_protected IS TRUE;
-  END LOOP;
+  SELECT * INTO result FROM select_resolution(path);
   RETURN result;
 END $$;
 
--- Returns the entry id of each path, or null. Consecutive paths in one directory share its walk.
+-- The directory of each path, or null if there is none, in no order. Paths in one directory share its walk.
+CREATE FUNCTION select_parents(paths text[])
+RETURNS TABLE (path_number bigint, base_name text, directory_id bigint, class_id int) LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT unnest(numbers), unnest(names), CASE WHEN NOT is_file_id(entry_id) THEN entry_id END, class_id
+  FROM (SELECT get_parent_path(path) parent_path, array_agg(number) numbers, array_agg(get_base_name(path)) names
+        FROM unnest(paths) WITH ORDINALITY listed (path, number) GROUP BY 1) parents, select_resolution(parent_path);
+END;
+
+-- Returns the entry id of each path, or null.
 CREATE FUNCTION resolve_paths(paths text[]) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  entry_ids bigint[] := '{}';
-  path text;
-  directory_path text;
-  directory_id bigint;
-  found_id bigint;
 BEGIN
-  FOREACH path IN ARRAY paths LOOP
-    IF get_parent_path(path) IS DISTINCT FROM directory_path THEN
-      directory_path := get_parent_path(path);
-      directory_id := (resolve_path(directory_path)).entry_id;
-    END IF;
-    SELECT entry_id INTO found_id FROM select_child(directory_id, get_base_name(path));
-    entry_ids := entry_ids || CASE WHEN path = '/' THEN 1 ELSE found_id END;
-  END LOOP;
-  RETURN entry_ids;
+  RETURN ARRAY(SELECT CASE WHEN base_name = '' THEN directory_id
+                           ELSE (SELECT entry_id FROM select_child(directory_id, base_name) LIMIT 1) END
+               FROM select_parents(paths) ORDER BY path_number);
 END $$;
 
 -- Returns one row, which is null unless the entry's ancestors reach the root: the definition of a live file. The
@@ -126,7 +120,7 @@ BEGIN
           SELECT count(*) > 0 FROM walk WHERE ancestor_id = 1);
 END $$;
 
--- Precondition: the namespace is locked. Returns the directory's id, or null if a component is a file, whose name is
+-- Precondition: `path` is locked. Returns the directory's id, or null if a component is a file, whose name is
 -- then locked. A placeholder has a negative id, and the caller removes it before the commit: it locks an absent name.
 CREATE FUNCTION create_directories(path text, is_placeholder boolean = false) RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE

@@ -150,7 +150,7 @@ DECLARE
   id bigint;
   refusal jsonb;
 BEGIN
-  PERFORM lock_namespace(false);
+  PERFORM lock_paths(ARRAY[request->>'path' || '/']);
   id := (resolve_path(request->>'path')).entry_id;
   refusal := coalesce(check_directory(request->>'path', id),
                       check_names('storage class', array_remove(ARRAY[class_name], NULL), ARRAY(SELECT name FROM storage_classes)));
@@ -158,14 +158,4 @@ BEGIN
   UPDATE entries SET class_id = (SELECT class_id FROM storage_classes WHERE name = class_name)
   WHERE has_key(entry_id, id);
   RETURN '{}';
-END $$;
-
--- The exclusive lock waits for the deletes that have already passed their check.
-CREATE FUNCTION set_directory_protected(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE id bigint;
-BEGIN
-  PERFORM lock_namespace(true);
-  id := (resolve_path(request->>'path')).entry_id;
-  UPDATE entries SET is_protected = (request->'is_protected')::boolean WHERE has_key(entry_id, id) AND is_directory;
-  RETURN coalesce(check_directory(request->>'path', id), '{}');
 END $$;

@@ -18,7 +18,7 @@ DECLARE
   class storage_classes := (SELECT storage_classes FROM storage_classes WHERE name = 'default');
   directory record;
 BEGIN
-  PERFORM lock_namespace(false), lock_tapes(tape_ids);
+  PERFORM lock_all_directories(), lock_tapes(tape_ids);
   IF EXISTS (SELECT FROM files WHERE file_id = last_file.file_id) THEN RETURN '{}'; END IF;  -- A repeat.
   IF last_file.file_id IS NULL OR EXISTS (SELECT FROM mounts WHERE tape_id = ANY (tape_ids))
      OR ARRAY(SELECT pool_id FROM tapes WHERE tape_id = ANY (tape_ids) AND is_scratch ORDER BY 1) <> class.pool_ids THEN

@@ -63,7 +63,7 @@ DECLARE
   entry entries;
   has_duplicates boolean := false;
 BEGIN
-  PERFORM lock_namespace(true);
+  PERFORM lock_paths('{/}', is_exclusive => true);
   LOCK TABLE entries, entry_links, name_disputes;
   BEGIN
     PERFORM rebuild_name_indexes();

@@ -17,7 +17,7 @@ BEGIN ATOMIC
   SELECT coalesce(max(depth), 0), coalesce(max(byte_count), 0) FROM directory_extents WHERE has_key(directory_id, id);
 END;
 
--- Precondition: the namespace is locked. Makes the extents above the directory `id`, which has a new name, cover it.
+-- Precondition: its path is locked. Makes the extents above the directory `id`, which has a new name, cover it.
 CREATE FUNCTION extend_ancestors(id bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   WHILE id IS NOT NULL LOOP

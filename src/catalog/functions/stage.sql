@@ -18,6 +18,26 @@ BEGIN
               WHEN request->>'user' NOT IN ('', owner) THEN make_error('permission_denied', 'the stage request belongs to another user') END;
 END $$;
 
+-- Precondition: as below. Adds the new request to the jobs that other requests already have, by the rule of
+-- queue_recalls but without reading those requests. Returns the other files.
+CREATE FUNCTION join_recall_jobs(file_ids bigint[], owner text, file_count bigint) RETURNS bigint[]
+LANGUAGE plpgsql AS $$
+DECLARE
+  blocked_users text[] := get_blocked_users();
+  joined_ids bigint[] := ARRAY(SELECT file_id FROM recall_jobs job
+                               WHERE file_id = ANY (file_ids) AND user_name <> ''
+                                     AND (SELECT count(*) = 0 FROM replicas WHERE file_id = job.file_id));
+BEGIN
+  IF joined_ids = '{}' THEN RETURN file_ids; END IF;
+  UPDATE recall_jobs SET shared_users = coalesce(shared_users, ARRAY[user_name]) || owner
+  WHERE file_id = ANY (joined_ids) AND owner <> ALL (coalesce(shared_users, ARRAY[user_name]));
+  UPDATE recall_jobs SET user_name = owner, request_file_count = file_count,
+                         created_at_s = CASE user_name WHEN owner THEN created_at_s ELSE get_time() END
+  WHERE file_id = ANY (joined_ids) AND (owner, file_count) <> (user_name, request_file_count)
+        AND (owner = ANY (blocked_users), file_count) <= (user_name = ANY (blocked_users), request_file_count);
+  RETURN ARRAY(SELECT unnest(file_ids) EXCEPT SELECT unnest(joined_ids));
+END $$;
+
 -- Precondition: the files are locked and have waiting requests of `owner`. Does what reconcile_files would, in one
 -- insert for the files that are only on tape and not yet queued. Each tape's cost is read once, so that the files of a
 -- request stay on the same copies.
@@ -32,6 +52,7 @@ DECLARE
   intact_lengths bigint[] := '{}';
   tape record;
 BEGIN
+  IF busy_ids <> '{}' THEN busy_ids := join_recall_jobs(busy_ids, owner, file_count); END IF;
   IF busy_ids <> '{}' THEN PERFORM pin_within_budget(busy_ids, owner); END IF;
   FOR tape IN SELECT tape_id, intact_length FROM tapes
               WHERE tape_id = ANY (ARRAY(SELECT DISTINCT tape_id FROM segments WHERE file_id = ANY (tape_only_ids))) LOOP
@@ -82,21 +103,6 @@ BEGIN
   RETURN '{}';
 END $$;
 
-CREATE FUNCTION get_stage_request(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  id uuid := get_request_id(request);
-  after_key uuid := coalesce(nullif(request->>'cursor', ''), repeat('0', 32));
-  row_limit int := request->>'limit';
-BEGIN
-  RETURN coalesce(check_stage_request(request), (
-    SELECT jsonb_build_object(
-      'created_at_s', (SELECT created_at_s FROM stage_requests WHERE request_id = id),
-      'files', jsonb_agg(jsonb_build_object('path', path, 'other_spellings', other_spellings, 'state', state,
-                                            'finished_at_s', finished_at_s, 'error', error)),
-      'next_cursor', CASE WHEN count(*) = row_limit THEN (array_agg(path_key))[row_limit] END)
-    FROM (SELECT * FROM stage_files WHERE request_id = id AND path_key > after_key ORDER BY path_key LIMIT row_limit) page));
-END $$;
-
 -- Cancels the waiting ones among the request's files and drops the pins of the others.
 CREATE FUNCTION finish_stage_files(id uuid, path_keys uuid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -141,6 +147,7 @@ BEGIN
   PERFORM finish_stage_files(id, path_keys);
   DELETE FROM stage_files WHERE request_id = id AND path_key = ANY (path_keys);
   DELETE FROM stage_requests WHERE request_id = id AND cardinality(path_keys) < row_limit;
+  IF FOUND THEN DELETE FROM stage_changes WHERE request_id = id; END IF;
   RETURN cardinality(path_keys);
 END $$;
 

@@ -1,9 +1,23 @@
 -- The upload operations of namespace_operations.h.
 
-CREATE FUNCTION lock_identities(requests jsonb) RETURNS void LANGUAGE plpgsql AS $$
+-- A request of begin_upload or commit_upload. `number` is its position in the batch, from 1.
+CREATE TYPE upload_request AS (number int, key uuid, is_client_key boolean, path text, file_id bigint, size bigint,
+                               adler32 bigint, crc32c bigint, collocation_hint text, replicas jsonb);
+
+-- Parses the requests, and locks their identities as find_outcome does.
+CREATE FUNCTION lock_upload_requests(requests jsonb, OUT parsed upload_request[], OUT paths text[],
+                                     OUT file_ids bigint[]) LANGUAGE plpgsql AS $$
+DECLARE lock_keys bigint[];
 BEGIN
-  PERFORM pg_advisory_xact_lock(key)
-  FROM (SELECT uuid_hash_extended(get_request_key(request), 0) key FROM jsonb_array_elements(requests) request ORDER BY 1) keys;
+  SELECT array_agg((number, key, value#>'{identity,is_client_key}', path, file_id, size, adler32, crc32c,
+                    collocation_hint, replicas)::upload_request),
+         array_agg(path), array_agg(file_id), array_agg(uuid_hash_extended(key, 0))
+  INTO parsed, paths, file_ids, lock_keys
+  FROM (SELECT *, ordinality number, get_request_key(value) key
+        FROM ROWS FROM (jsonb_array_elements(requests), jsonb_to_recordset(requests) AS (
+          path text, file_id bigint, size bigint, adler32 bigint, crc32c bigint, collocation_hint text, replicas jsonb))
+        WITH ORDINALITY OFFSET 0) listed;
+  PERFORM pg_advisory_xact_lock(key) FROM unnest(lock_keys) key ORDER BY key;
 END $$;
 
 -- Returns the first outcome of a repeat, or the refusal, or null if the upload can begin.
@@ -21,76 +35,149 @@ END $$;
 CREATE FUNCTION begin_upload_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
   gateway_ids int[] := lock_incarnations(requests);
+  batch record := lock_upload_requests(requests);
   uptime_s float8 := get_uptime();
   responses jsonb[];
-  admitted jsonb[];
+  admitted_ids bigint[];
 BEGIN
-  PERFORM lock_identities(requests);
-  SELECT array_agg(coalesce(outcome, '{}')), array_agg(request) FILTER (WHERE outcome IS NULL AND request->'replicas' <> '[]')
-  INTO responses, admitted
-  FROM (SELECT request, check_upload(request, node IS NULL) outcome
-        FROM ROWS FROM (jsonb_array_elements(requests), unnest(gateway_ids)) listed (request, node) OFFSET 0) checked;
-  INSERT INTO uploads
-  SELECT (request->>'file_id')::bigint, ARRAY(SELECT jsonb_path_query(request, '$.replicas[*].replica_id')::bigint),
-         ARRAY(SELECT jsonb_path_query(request, '$.replicas[*].node_id')::int), false, uptime_s
-  FROM unnest(admitted) request ORDER BY 1 ON CONFLICT DO NOTHING;
-  -- Last, because every batch of the process locks this row until its commit.
-  INSERT INTO issued_file_ids AS issued
-  SELECT id >> 36, max(id) FROM (SELECT (unnest(admitted)->>'file_id')::bigint id) ids GROUP BY 1 ORDER BY 1
-  ON CONFLICT (incarnation) DO UPDATE SET max_file_id = excluded.max_file_id WHERE issued.max_file_id < excluded.max_file_id;
+  WITH checked AS MATERIALIZED (
+    -- The first attempt for an absent name in an existing directory needs no further check.
+    SELECT number, file_id, replicas,
+           CASE WHEN NOT is_absent OR gateway_ids[number] IS NULL
+                     OR (SELECT true FROM request_outcomes WHERE request_key = key LIMIT 1)
+                THEN check_upload(requests->(number - 1), gateway_ids[number] IS NULL) END outcome
+    FROM ROWS FROM (unnest(ARRAY(
+           SELECT directory_id IS NOT NULL AND base_name <> ''
+                  AND (SELECT true FROM entries WHERE parent_id = directory_id AND name = base_name LIMIT 1) IS NULL
+           FROM select_parents(batch.paths) ORDER BY path_number)), unnest(batch.parsed)) listed (is_absent)
+  ), registered AS (
+    INSERT INTO uploads
+    SELECT file_id, ARRAY(SELECT jsonb_path_query(replicas, '$[*].replica_id')::bigint),
+           ARRAY(SELECT jsonb_path_query(replicas, '$[*].node_id')::int), false, uptime_s
+    FROM checked WHERE outcome IS NULL AND replicas <> '[]' ORDER BY file_id ON CONFLICT DO NOTHING
+  )
+  SELECT array_agg(coalesce(outcome, '{}')), array_agg(file_id) FILTER (WHERE outcome IS NULL AND replicas <> '[]')
+  INTO responses, admitted_ids FROM checked;
+  -- Last, because every batch with a request of the process locks its row until the commit.
+  INSERT INTO issued_file_ids AS issued SELECT id >> 36, max(id) FROM unnest(admitted_ids) id GROUP BY 1 ORDER BY 1
+  ON CONFLICT (incarnation) DO UPDATE SET max_file_id = excluded.max_file_id
+  WHERE issued.max_file_id < excluded.max_file_id;
   RETURN responses;
 END $$;
 
--- Precondition: the namespace and the upload are locked. Decides the outcome. If that is a new file, gives it its name
--- and returns its row, which the caller inserts.
-CREATE FUNCTION link_upload(request jsonb, OUT outcome jsonb, OUT file files) LANGUAGE plpgsql AS $$
+CREATE FUNCTION make_stored_outcome(id bigint, size bigint, adler32 bigint) RETURNS jsonb LANGUAGE sql STABLE
+RETURN jsonb_build_object('is_stored', true, 'file_id', id, 'size', size, 'adler32', adler32);
+
+
+-- Precondition: the path and the upload are locked. Decides and stores the outcome. If that is a new file, gives it its
+-- name and sets new_class_id, and the caller inserts its rows.
+CREATE FUNCTION link_upload(request jsonb, upload upload_request, OUT outcome jsonb, OUT new_class_id int)
+LANGUAGE plpgsql AS $$
 DECLARE
-  path text := request->>'path';
-  id bigint := request->>'file_id';
-  size bigint := request->>'size';
+  path text := upload.path;
   target resolution;
 BEGIN
   outcome := find_outcome(request, 'put ' || path);
-  IF outcome IS NOT NULL THEN
-    PERFORM abort_uploads(ARRAY[id]);
-    RETURN;
-  END IF;
-  IF coalesce((SELECT is_aborted FROM uploads WHERE has_key(file_id, id) FOR UPDATE), size > 0) THEN
+  IF outcome IS NOT NULL THEN RETURN; END IF;
+  IF coalesce((SELECT is_aborted FROM uploads WHERE has_key(file_id, upload.file_id) FOR UPDATE), upload.size > 0) THEN
     outcome := make_fenced_error('upload');
     RETURN;
   END IF;
   target := resolve_path(path);
-  outcome := link_entry(id, path, target, (request->'may_replace')::boolean, request#>>'{identity,user}');
-  IF outcome ? 'error_code' OR size = 0 THEN PERFORM abort_uploads(ARRAY[id]); END IF;
+  outcome := link_entry(upload.file_id, path, target, (request->'may_replace')::boolean, request#>>'{identity,user}');
   IF NOT outcome ? 'error_code' THEN
-    file := ROW(id, size, (request->>'adler32')::bigint,
-                hashtextextended(coalesce(nullif(request->>'collocation_hint', ''), get_parent_path(path)), 0) | 1,
-                target.class_id, size = 0, (request->>'crc32c')::bigint);
-    outcome := jsonb_build_object('is_stored', true, 'file_id', id, 'size', size, 'adler32', file.adler32);
+    new_class_id := target.class_id;
+    outcome := make_stored_outcome(upload.file_id, upload.size, upload.adler32);
   END IF;
   outcome := store_outcome(request, 'put ' || path, outcome);
 END $$;
 
+-- Precondition: the paths are locked, and so are the uploads open_ids, which is sorted. Does what link_upload would, in
+-- one statement, for each first attempt whose name is absent from an existing directory. Returns the class id of each
+-- request that it has linked, and null for the others.
+CREATE FUNCTION link_new_names(parsed upload_request[], paths text[], open_ids bigint[]) RETURNS int[]
+LANGUAGE plpgsql AS $$
+DECLARE
+  uptime_s float8 := get_uptime();
+  class_ids int[];
+BEGIN
+  WITH listed AS MATERIALIZED (
+    SELECT upload.*
+    FROM (SELECT array_agg(directory_id) directory_ids, array_agg(class_id) directory_class_ids
+          FROM (SELECT * FROM select_parents(paths) ORDER BY path_number) sorted) parents,
+         ROWS FROM (unnest(directory_ids), unnest(directory_class_ids), unnest(parsed)) upload (directory_id, class_id)
+  ), first_attempts AS MATERIALIZED (
+    SELECT DISTINCT ON (key) * FROM listed
+    WHERE directory_id IS NOT NULL AND path <> '/' AND file_id = open_ids[width_bucket(file_id, open_ids)]
+          AND (SELECT true FROM request_outcomes WHERE request_key = key LIMIT 1) IS NULL
+    ORDER BY key, number
+  ), named AS (
+    INSERT INTO entries (entry_id, parent_id, name, is_directory, created_at_s)
+    SELECT file_id, directory_id, get_base_name(path), false, get_time() FROM first_attempts ORDER BY number
+    ON CONFLICT DO NOTHING RETURNING entry_id
+  ), linked AS MATERIALIZED (
+    SELECT * FROM first_attempts WHERE (file_id IN (TABLE named)) IS TRUE
+  ), stored AS (
+    INSERT INTO request_outcomes
+    SELECT key, md5('put ' || path)::uuid, uptime_s, is_client_key, make_stored_outcome(file_id, size, adler32)
+    FROM linked)
+  SELECT array_agg(CASE WHEN number IN (SELECT number FROM linked) THEN class_id END) INTO class_ids FROM listed;
+  RETURN class_ids;
+END $$;
+
+-- Replaces the uploads that have an element of class_ids with their files, replicas and archive jobs.
+CREATE FUNCTION create_files(parsed upload_request[], class_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE file_ids bigint[];
+BEGIN
+  WITH created AS (
+    INSERT INTO files (file_id, size, adler32, crc32c, dataset_id, class_id, is_archived)
+    SELECT file_id, size, adler32, crc32c,
+           hashtextextended(coalesce(nullif(collocation_hint, ''), get_parent_path(path)), 0) | 1, class_id, size = 0
+    FROM ROWS FROM (unnest(class_ids), unnest(parsed)) upload (class_id) WHERE class_id IS NOT NULL RETURNING *
+  ), queued AS (
+    INSERT INTO archive_jobs (file_id, copy_number, pool_id, size, dataset_id, created_at_s, is_repack)
+    SELECT file_id, generate_subscripts(pool_ids, 1), unnest(pool_ids), size, dataset_id, get_time(), false
+    FROM created, LATERAL (SELECT * FROM storage_classes WHERE has_key(class_id, created.class_id) OFFSET 0) class
+    WHERE size > 0)
+  SELECT array_agg(file_id ORDER BY file_id) INTO file_ids FROM created WHERE size > 0;
+  WITH consumed AS (
+    DELETE FROM uploads WHERE has_any_key(file_id, file_ids) RETURNING *
+  ), recorded AS (
+    INSERT INTO replicas (file_id, replica_id, node_id)
+    SELECT file_id, unnest(replica_ids), unnest(node_ids) FROM consumed RETURNING *)
+  -- The repair of a node that expired before an upload began has not seen its replicas.
+  SELECT array_agg(file_id) INTO file_ids FROM recorded
+  WHERE node_id = ANY (ARRAY(SELECT node_id FROM nodes
+                             WHERE node_id = ANY (ARRAY(SELECT node_id FROM recorded)) AND NOT (is_alive AND is_ready)));
+  IF file_ids IS NOT NULL THEN PERFORM notify_replicas(file_ids); END IF;
+END $$;
+
 CREATE FUNCTION commit_upload_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
-  responses jsonb[];
-  new_files files[];
-  file_ids bigint[];
+  batch record := lock_upload_requests(requests);
+  file_ids bigint[] := batch.file_ids;
+  upload upload_request;
+  linked record;
+  class_ids int[];
+  responses jsonb[] := '{}';
+  unusual_ids bigint[];  -- The uploads that create_files may leave open.
 BEGIN
-  PERFORM lock_identities(requests);
-  PERFORM pg_advisory_xact_lock(2, key)
-  FROM (SELECT hashtext(request->>'path') key FROM jsonb_array_elements(requests) request ORDER BY 1) keys;
-  PERFORM lock_namespace(false);
-  PERFORM FROM uploads WHERE file_id = ANY (select_ids(requests, '$[*].file_id')) ORDER BY file_id FOR UPDATE;
-  SELECT array_agg(outcome), array_agg(file) FILTER (WHERE (file).file_id IS NOT NULL),
-         array_agg((file).file_id) FILTER (WHERE (file).size > 0)
-  INTO responses, new_files, file_ids FROM jsonb_array_elements(requests) request, link_upload(request);
-  INSERT INTO files SELECT * FROM unnest(new_files);
-  WITH consumed AS (DELETE FROM uploads WHERE has_any_key(file_id, file_ids) RETURNING *)
-  INSERT INTO replicas (file_id, replica_id, node_id) SELECT file_id, unnest(replica_ids), unnest(node_ids) FROM consumed;
-  PERFORM queue_archive_jobs(file_ids);
-  -- The repair of a node that expired before an upload began has not seen its replicas.
-  PERFORM notify_replicas(ARRAY(SELECT file_id FROM located_replicas WHERE file_id = ANY (file_ids) AND NOT is_available));
+  PERFORM pg_advisory_xact_lock(2, hashtext(path)) FROM unnest(batch.paths) path ORDER BY hashtext(path);
+  PERFORM lock_paths(batch.paths);
+  class_ids := link_new_names(batch.parsed, batch.paths, ARRAY(
+    SELECT file_id FROM uploads WHERE file_id = ANY (file_ids) AND NOT is_aborted ORDER BY file_id FOR UPDATE));
+  FOREACH upload IN ARRAY batch.parsed LOOP
+    IF class_ids[upload.number] IS NULL OR upload.size = 0 THEN unusual_ids := unusual_ids || upload.file_id; END IF;
+    IF class_ids[upload.number] IS NULL THEN
+      linked := link_upload(requests->(upload.number - 1), upload);
+      responses[upload.number] := linked.outcome;
+      class_ids[upload.number] := linked.new_class_id;
+    ELSE
+      responses[upload.number] := make_stored_outcome(upload.file_id, upload.size, upload.adler32);
+    END IF;
+  END LOOP;
+  PERFORM create_files(batch.parsed, class_ids);
+  IF unusual_ids IS NOT NULL THEN PERFORM abort_uploads(unusual_ids); END IF;
   RETURN responses;
 END $$;
 

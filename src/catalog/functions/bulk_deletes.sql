@@ -1,0 +1,126 @@
+-- See DeleteFiles in namespace_operations.h.
+
+CREATE TYPE listed_directory AS (path text, names text[], entry_id bigint, is_protected boolean);
+
+-- Returns the directories that exist, resolved. Nothing can be created below the others until the commit, because
+-- create_directories locks a file or inserts a placeholder.
+CREATE FUNCTION resolve_listed_directories(directories listed_directory[]) RETURNS listed_directory[]
+LANGUAGE plpgsql AS $$
+DECLARE
+  resolved listed_directory[];
+  absent listed_directory[];
+BEGIN
+  SELECT array_agg((path, names, target.entry_id, target.is_protected)::listed_directory)
+           FILTER (WHERE NOT is_file_id(target.entry_id)),
+         array_agg(listed) FILTER (WHERE is_file_id(target.entry_id) IS NOT FALSE)
+  INTO resolved, absent FROM unnest(directories) listed, select_resolution(path) target;
+  -- Sorted, so that concurrent calls lock directories in one order.
+  directories := ARRAY(SELECT listed FROM (SELECT listed, path FROM unnest(absent) listed ORDER BY path OFFSET 0) sorted
+                       WHERE create_directories(path, is_placeholder => true) > 0);
+  IF cardinality(directories) = 0 THEN RETURN resolved; END IF;
+  RETURN resolved || resolve_listed_directories(directories);  -- These were created concurrently.
+END $$;
+
+-- Inserts a placeholder for each absent name that is not among deleted_paths. Returns the names that are files, because
+-- they are protected or were changed concurrently.
+CREATE FUNCTION lock_absent_names(directories listed_directory[], deleted_paths text[]) RETURNS listed_directory[]
+LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO entries (entry_id, parent_id, name, is_directory, created_at_s)
+  SELECT -nextval('directory_ids'), entry_id, name, true, 0 FROM unnest(directories), unnest(names) name
+  WHERE path || '/' || name NOT IN (SELECT unnest(deleted_paths)) ON CONFLICT DO NOTHING;
+  -- A name that conflicts and is not found is tried again too.
+  RETURN ARRAY(
+    SELECT (path, array_agg(name), entry_id, is_protected)::listed_directory
+    FROM unnest(directories) listed, unnest(names) name
+    WHERE CASE WHEN path || '/' || name NOT IN (SELECT unnest(deleted_paths))
+               THEN (SELECT is_file_id(entry_id) FROM select_child(listed.entry_id, name)) IS NOT FALSE END
+    GROUP BY path, entry_id, is_protected);
+END $$;
+
+-- Precondition: the paths are locked, and each directory's names are distinct. Detaches the files among them, unless
+-- they are protected. Absent names are locked too. Otherwise a file that moves between two could be missed at both.
+CREATE FUNCTION detach_files(directories listed_directory[], OUT deleted_ids bigint[], OUT deleted_paths text[],
+                             OUT protected_paths text[]) LANGUAGE plpgsql AS $$
+DECLARE detached record;
+BEGIN
+  directories := resolve_listed_directories(directories);
+  FOR attempt IN 1..get_max_insert_attempts() LOOP
+    -- For `name = ANY (names)` the planner may scan the whole directory.
+    WITH removed AS (
+      DELETE FROM entries
+      USING (SELECT path, (SELECT ctid FROM entries
+                           WHERE has_key(parent_id, listed.entry_id) AND has_key(name, listed_name)) row_id
+             FROM (SELECT path, entry_id, unnest(names) listed_name FROM unnest(directories)
+                   WHERE NOT is_protected) listed OFFSET 0) located
+      WHERE ctid = row_id AND NOT is_directory RETURNING entry_id, path || '/' || name path)
+    SELECT array_agg(entry_id) ids, array_agg(path) paths INTO detached FROM removed;
+    deleted_ids := deleted_ids || detached.ids;
+    deleted_paths := deleted_paths || detached.paths;
+    IF cardinality(detached.ids) = (SELECT sum(cardinality(names)) FROM unnest(directories)) THEN RETURN; END IF;
+    directories := lock_absent_names(directories, deleted_paths);
+    protected_paths := protected_paths || ARRAY(
+      SELECT path || '/' || name FROM unnest(directories) listed, unnest(names) name
+      WHERE is_protected AND (SELECT is_file_id(entry_id) FROM select_child(listed.entry_id, name)));
+    directories := ARRAY(SELECT listed FROM unnest(directories) listed WHERE NOT is_protected);
+    IF cardinality(directories) = 0 THEN RETURN; END IF;
+  END LOOP;
+  PERFORM raise_name_damage(directories[1].entry_id, directories[1].names[1]);
+END $$;
+
+CREATE FUNCTION lock_listed_paths(paths text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  max_short_path_count CONSTANT int := 1000;
+  max_lock_count CONSTANT int := 256;
+  -- A listed path that is a directory must remain one.
+  locked_paths text[] := ARRAY(SELECT unnest(paths[:max_lock_count + 1]) || '/');
+BEGIN
+  -- A long list occupies a core, and several at once delay every other request (journal/delete-latency.md).
+  IF cardinality(paths) > max_short_path_count THEN PERFORM pg_advisory_xact_lock(4, 0); END IF;
+  IF greatest(cardinality(paths), (SELECT count(DISTINCT key) FROM select_ancestor_keys(locked_paths))) > max_lock_count
+  THEN
+    PERFORM lock_all_directories();
+  ELSE
+    PERFORM lock_paths(locked_paths);
+  END IF;
+END $$;
+
+CREATE FUNCTION delete_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  paths text[] := to_text_array(request->'paths');
+  fingerprint text := 'delete_files ' || md5(paths::text);
+  outcome jsonb := find_outcome(request, fingerprint);
+  directories listed_directory[];
+  deleted_ids bigint[];
+  deleted_paths text[];
+  protected_paths text[];
+  protected_indexes bigint[];
+  not_found_indexes bigint[] := '{}';
+BEGIN
+  IF outcome IS NOT NULL THEN RETURN outcome; END IF;
+  directories := ARRAY(
+    SELECT (get_parent_path(path), array_agg(DISTINCT get_base_name(path) COLLATE "C"), NULL, NULL)::listed_directory
+    FROM unnest(paths) path GROUP BY get_parent_path(path) ORDER BY get_parent_path(path));
+  PERFORM lock_listed_paths(paths);
+  -- A list without files, such as a repeated one, needs only one snapshot and no placeholders.
+  IF is_file_id((resolve_path(coalesce(paths[1], '/'))).entry_id)
+     OR EXISTS (SELECT FROM unnest(resolve_paths(paths)) id WHERE is_file_id(id)) THEN
+    SELECT * INTO deleted_ids, deleted_paths, protected_paths FROM detach_files(directories);
+  END IF;
+  deleted_ids := coalesce(deleted_ids, '{}');
+  IF cardinality(deleted_ids) < cardinality(paths) THEN
+    DELETE FROM entries WHERE entry_id < 0 AND entry_id + 0 < 0;  -- See has_key.
+    SELECT coalesce(array_agg(path_index) FILTER (WHERE NOT is_protected), '{}'),
+           array_agg(path_index) FILTER (WHERE is_protected)
+    INTO not_found_indexes, protected_indexes
+    FROM (SELECT min(number) - 1 path_index, bool_or(path IN (SELECT unnest(protected_paths))) is_protected
+          FROM unnest(paths) WITH ORDINALITY listed (path, number)
+          WHERE path NOT IN (SELECT unnest(deleted_paths)) GROUP BY path COLLATE "C" ORDER BY 1) remaining;
+  END IF;
+  IF deleted_ids <> '{}' THEN
+    PERFORM queue_purge(deleted_ids, get_time()), log_delete(request#>>'{identity,user}', 'delete', deleted_paths);
+  END IF;
+  RETURN store_outcome(request, fingerprint, jsonb_strip_nulls(jsonb_build_object(
+    'deleted_count', cardinality(deleted_ids), 'not_found_indexes', not_found_indexes,
+    'protected_indexes', protected_indexes)));
+END $$;
