@@ -14,5 +14,5 @@ set(CPACK_DEBIAN_COMPRESSION_TYPE zstd)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
-    "postgresql-15, patroni (>= 3.0.2), patroni (<< 3.0.3), etcd-server, python3-etcd, python3-psycopg2, curl")
+    "postgresql-15")
 include(CPack)

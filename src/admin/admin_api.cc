@@ -135,10 +135,7 @@ void add_user_route(const node::NodeContext& context, const char* target, Permis
 }
 
 void add_status_routes(const node::NodeContext& context) {
-  catalog::GetStatus operation{context.config.settings.reclaim_deadline_s};
-  for (const NodeConfig& node : context.config.nodes) {
-    if (node.role == Role::catalog) operation.catalog_member_names.push_back(node.name);
-  }
+  const catalog::GetStatus operation{context.config.settings.reclaim_deadline_s};
   const auto get_status = [&context, operation] {
     return context.get_catalog().call(operation).map(add_cluster_alarms);
   };

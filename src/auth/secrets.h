@@ -13,11 +13,8 @@ struct Secrets {
   std::string cluster_id;
   std::string catalog_password;    // PostgreSQL user `fta`.
   std::string superuser_password;  // PostgreSQL user `postgres`, also for replication.
-  std::string patroni_password;
-  std::string etcd_password;
   std::string supervisor_token;
-  FTA_FIELDS(Secrets, version, cluster_id, catalog_password, superuser_password, patroni_password, etcd_password,
-             supervisor_token)
+  FTA_FIELDS(Secrets, version, cluster_id, catalog_password, superuser_password, supervisor_token)
 };
 
 // Creates the secrets and the token signing key that `directory` does not have yet.

@@ -113,8 +113,7 @@ struct ClusterStatus {
 struct GetStatus {
   FTA_OPERATION(get_status, single, ClusterStatus)
   double reclaim_deadline_s = 0;
-  std::vector<std::string> catalog_member_names;  // An alarm is raised unless all but one stream from the primary.
-  FTA_FIELDS(GetStatus, reclaim_deadline_s, catalog_member_names)
+  FTA_FIELDS(GetStatus, reclaim_deadline_s)
 };
 
 // Payload bytes of the files that entered, and that left, the set of unarchived files.

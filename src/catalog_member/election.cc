@@ -1,161 +1,239 @@
+// The messages of the election, and the role of a follower.
 #include "catalog_member/election.h"
 
-#include <spdlog/spdlog.h>
-
-#include "catalog_member/patroni.h"
-#include "common/clock.h"
+#include <algorithm>
+#include <cmath>
 
 namespace fta::catalog_member {
+namespace {
 
-constexpr double kApprovalTimeoutS = 3;  // The peers need a Patroni cycle to detach from the previous primary.
-constexpr int kMaxFruitlessStreamCount = 5;
-constexpr double kForceDurationS = 60;
-// Names the member that was last found to have every acknowledged commit. Each promotion writes it first.
-constexpr const char* kCompleteMemberKey = "complete_member";
+constexpr double kTermDecayS = 3;     // Each term counts as recent for this long.
+constexpr double kFreeTermCount = 2;  // A failover can take two terms.
+constexpr double kMaxDoublingCount = 4;
+constexpr double kMirrorRetryDelayS = 5;
 
-MemberReport Election::make_report() const {
-  MemberReport report{.is_empty = postgresql_.is_empty()};
-  report.is_caught_up = is_caught_up_ && !report.is_empty;
-  report.may_lead = verifier_.get_state().is_verified && !is_yielding_;
-  // A member whose PostgreSQL hangs must still answer in time, to count towards the majority.
-  if (const auto wal = query_wal_state(members_, node_, 0.75 * kCallTimeoutS)) report.wal = *wal;
-  const Stall stall = report.wal ? Stall::none : stall_.load();
-  if (stall == Stall::incomplete_copy) report.wal_end = WalPosition();
-  if (stall == Stall::complete_copy) report.wal_end = postgresql_.find_wal_end();
-  const std::lock_guard lock(mutex_);
-  report.reserved_timeline = reservation_.timeline;
-  report.reserved_for = reservation_.candidate;
-  return report;
+}  // namespace
+
+Election::Election(std::string name, int64_t incarnation, DurableState saved, double timeout_s)
+    : name_(std::move(name)),
+      base_timeout_s_(timeout_s),
+      incarnation_(incarnation),
+      state_(saved),
+      saved_(std::move(saved)) {}
+
+double Election::get_timeout_s() const {
+  return base_timeout_s_ * std::exp2(std::clamp(recent_term_count_ - kFreeTermCount, 0.0, kMaxDoublingCount));
 }
 
-void Election::record_reservation(const TimelineReservation& reservation) {
-  const std::lock_guard lock(mutex_);
-  if (reservation.timeline >= reservation_.timeline) reservation_ = reservation;
+bool Election::is_member(const std::string& name) const { return std::ranges::count(state_.members.names, name) > 0; }
+
+bool Election::is_order_in(OrderKind kind, OrderProgress progress) const {
+  return order_.kind == kind && server_.order_id == order_.id && server_.progress == progress;
 }
 
-void Election::request_forced_promotion() {
-  spdlog::warn("an operator allows this member to lead without the absent members");
-  forced_until_s_ = get_monotonic_s() + kForceDurationS;
+bool Election::is_eligible() const {
+  return has_learned_term_ && server_.is_verified && server_.is_running && !server_.is_empty && is_member(name_) &&
+         now_s_ >= ineligible_until_s_;
 }
 
-Candidacy Election::gather_candidacy() const {
-  Candidacy candidacy{.name = node_.name,
-                      .member_count = members_.get_nodes().size(),
-                      .reports = members_.call_all<MemberReport>("/report"),
-                      .is_forced = get_monotonic_s() < forced_until_s_};
-  candidacy.is_complete_in_etcd = etcd_.get(kCompleteMemberKey).value_or(EtcdEntry()).value == node_.name;
-  candidacy.reports.try_emplace(node_.name);
-  return candidacy;
+bool Election::has_leader() const {
+  if (role_ != ElectionRole::follower || !successor_.empty()) return true;
+  return std::ranges::any_of(list_live_peers(), [&](const ElectionStatus& peer) {
+    return peer.term == state_.term && (peer.role != ElectionRole::follower || !peer.successor.empty());
+  });
 }
 
-Status Election::nominate_self(const EtcdEntry& sync_entry) {
-  Candidacy candidacy = gather_candidacy();
-  candidacy.must_win_ties = !candidacy.is_forced;
-  // Otherwise Patroni would take the leader key again and again, and each time interrupt the comparison.
-  const SyncState named = parse_json<SyncState>(sync_entry.value).value_or(SyncState());
-  if (!candidacy.reports.at(node_.name).may_lead && (named.leader == node_.name || named.sync_standby == node_.name)) {
-    FTA_TRY(etcd_.compare_and_set({{"leader", 0}, {"sync", sync_entry.revision}}, "sync",
-                                  format_json(SyncState{"(none)"})));
+ElectionStatus Election::get_status() const {
+  return {.name = name_,
+          .incarnation = incarnation_,
+          .term = state_.term,
+          .members = state_.members,
+          .role = role_,
+          .vote = vote_,
+          .successor = successor_,
+          .is_saved = saved_ == state_,
+          .has_learned_term = has_learned_term_,
+          .is_caught_up = is_caught_up_,
+          .has_leader = has_leader(),
+          .is_eligible = is_eligible(),
+          .is_running = server_.is_running,
+          .is_empty = server_.is_empty,
+          .is_fenced = is_order_in(OrderKind::fence, OrderProgress::done),
+          .position = server_.position};
+}
+
+std::vector<ElectionStatus> Election::list_live_peers() const {
+  Statuses statuses;
+  const double oldest_s = now_s_ - get_timeout_s();
+  for (const auto& [name, peer] : peers_) {
+    if (peer.message && peer.heard_at_s > oldest_s) statuses.push_back(peer.message->status);
   }
-  FTA_TRY(check_promotion(candidacy));
-  const std::string nomination = format_json(SyncState{.leader = node_.name});
-  if (sync_entry.value == nomination) return {};
-  if (FTA_TRY(etcd_.compare_and_set({{"leader", 0}, {"sync", sync_entry.revision}}, "sync", nomination))) {
-    spdlog::info("nominated this member as the primary");
+  return statuses;
+}
+
+Election::Statuses Election::select_members(const Predicate& is_selected) const {
+  Statuses statuses = list_live_peers();
+  statuses.insert(std::ranges::upper_bound(statuses, name_, {}, &ElectionStatus::name), get_status());
+  std::erase_if(statuses,
+                [&](const ElectionStatus& status) { return !is_member(status.name) || !is_selected(status); });
+  return statuses;
+}
+
+// Rule 5.
+bool Election::is_quorum(const Statuses& members) const {
+  const size_t caught_up_count = std::ranges::count(members, true, &ElectionStatus::is_caught_up);
+  const size_t empty_count = std::ranges::count(members, true, &ElectionStatus::is_empty);
+  return caught_up_count >= get_majority() || members.size() == state_.members.names.size() ||
+         members.size() - empty_count + std::min<size_t>(empty_count, 1) > get_majority() ||
+         (now_s_ < forced_until_s_ && members.size() >= get_majority());
+}
+
+ElectionMessage Election::make_message(const std::string& recipient) {
+  const Peer& peer = peers_[recipient];
+  ElectionMessage message{get_status(), ++sequence_number_, peer.received_incarnation, peer.received_sequence_number};
+  if (role_ == ElectionRole::primary && peer.probed_incarnation == peer.received_incarnation) {
+    message.catch_up_lsn = peer.probed_lsn;
+  }
+  return message;
+}
+
+void Election::receive_message(const ElectionMessage& message) {
+  const ElectionStatus& status = message.status;
+  if (status.name == name_) return;
+  Peer& peer = peers_[status.name];
+  if (status.incarnation == peer.received_incarnation && message.sequence_number <= peer.received_sequence_number)
+    return;
+  peer.received_incarnation = status.incarnation;
+  peer.received_sequence_number = message.sequence_number;
+
+  if (message.echoed_incarnation != incarnation_) return;
+  const bool is_same_incarnation = peer.message && peer.message->status.incarnation == status.incarnation;
+  const int64_t previous_echo = peer.message ? peer.message->echoed_sequence_number : 0;
+  if (message.echoed_sequence_number < previous_echo) return;
+  if (is_same_incarnation && message.sequence_number <= peer.message->sequence_number) return;
+  if (message.echoed_sequence_number > previous_echo) peer.heard_at_s = now_s_;
+  peer.message = message;
+
+  if (status.term > state_.term) {
+    adopt_term(status.term);
+    // Rules 2 and 3: this is its only chance to vote in the term. Without a known candidate, the vote stays open.
+    vote_ = has_learned_term_ ? "" : name_;
+  }
+  if (status.term == state_.term && status.role == ElectionRole::candidate && has_learned_term_ && vote_.empty()) {
+    vote_ = status.name;
+  }
+  if (std::pair(status.members.term, status.members.version) > std::pair(state_.members.term, state_.members.version)) {
+    state_.members = status.members;
+    confirmation_.reset();
+  }
+}
+
+void Election::record_server_state(const ServerState& state) {
+  if (state.copy_number != server_.copy_number) ++incarnation_;
+  if (state.copy_number != server_.copy_number || state.is_empty) is_caught_up_ = false;
+  server_ = state;
+  // After a restore or an upgrade, or when a mirrored member has moved on.
+  if (state.position.timeline > state_.term) {
+    adopt_term(state.position.timeline);
+    vote_ = name_;
+  }
+}
+
+void Election::adopt_term(int64_t term) {
+  state_.term = term;
+  recent_term_count_ = std::min(recent_term_count_ + 1, kFreeTermCount + kMaxDoublingCount);
+  successor_.clear();
+  step_down(0);
+}
+
+void Election::step_down(double ineligible_s) {
+  role_ = ElectionRole::follower;
+  progress_at_s_ = now_s_;
+  leaderless_since_s_.reset();
+  ineligible_until_s_ = std::max(ineligible_until_s_, now_s_ + ineligible_s);
+}
+
+// Rule 2. A vote for itself, without being a candidate, is no vote.
+void Election::learn_term() {
+  const size_t heard_count =
+      std::ranges::count_if(peers_, [&](const auto& entry) { return entry.second.message && is_member(entry.first); });
+  const size_t other_count = state_.members.names.size() - (is_member(name_) ? 1 : 0);
+  if (heard_count < std::min(other_count, get_majority() - (now_s_ < forced_until_s_ ? 1 : 0))) {
+    wait_reason_ = fmt::format("waiting for {} other members after its start: {} have answered",
+                               std::min(other_count, get_majority()), heard_count);
+    return;
+  }
+  has_learned_term_ = true;
+  vote_ = name_;
+}
+
+void Election::advance(double now_s) {
+  recent_term_count_ = std::max(recent_term_count_ - (now_s - now_s_) / kTermDecayS, 0.0);
+  now_s_ = now_s;
+  wait_reason_.clear();
+  if (!has_learned_term_) learn_term();
+  Order order;
+  if (role_ == ElectionRole::follower && has_learned_term_) order = advance_follower();
+  if (role_ == ElectionRole::candidate) order = advance_candidate();
+  if (role_ == ElectionRole::elected || role_ == ElectionRole::primary) order = advance_primary();
+  order.id = order_.id;
+  if (order != order_) ++order.id;
+  order_ = order;
+}
+
+Order Election::advance_follower() {
+  if (now_s_ > progress_at_s_ + get_timeout_s()) successor_.clear();
+  const Statuses voters =
+      select_members([](const auto& member) { return member.has_learned_term && !member.has_leader; });
+  if (!has_leader() && is_quorum(voters)) return advance_without_leader(voters);
+  leaderless_since_s_.reset();
+  if (!has_leader()) {
+    wait_reason_ =
+        fmt::format("waiting for a quorum: {} of {} members lack a primary, of which {} have caught up", voters.size(),
+                    state_.members.names.size(), std::ranges::count(voters, true, &ElectionStatus::is_caught_up));
+  }
+  // It keeps following a silent primary until a quorum has lost it.
+  for (const auto& [name, peer] : peers_) {
+    if (!peer.message || peer.message->status.term != state_.term) continue;
+    if (peer.message->status.successor == name_ && is_eligible() && peer.heard_at_s > now_s_ - get_timeout_s()) {
+      propose_term();
+      return {};
+    }
+    if (peer.message->status.role != ElectionRole::primary || saved_.term != state_.term) continue;
+    const std::optional<int64_t> lsn = peer.message->catch_up_lsn;
+    is_caught_up_ |= lsn && peer.message->echoed_incarnation == incarnation_ && order_.term == state_.term &&
+                     is_order_in(OrderKind::follow, OrderProgress::done) &&
+                     server_.position >= WalPosition{state_.term, *lsn};
+    return {OrderKind::follow, name, state_.term};
   }
   return {};
 }
 
-CopyStatus Election::align_with_highest_member() {
-  const auto reports = gather_candidacy().reports;
-  const MemberReport& own = reports.at(node_.name);
-  if (!own.wal) return own.is_empty || own.wal_end ? CopyStatus::absent : CopyStatus::behind;
-  if (is_yielding_) {
-    const auto source = members_.call<MemberState>(*members_.find_node(wal_source_), "/state");
-    is_yielding_ = source && describe_finding(source->verification).empty();
-  }
-  const auto get_position = [](const auto& entry) {
-    const std::optional<WalState>& wal = entry.second.wal;
-    return wal && !wal->is_primary ? std::pair(wal->timeline, wal->lsn) : std::pair<int64_t, int64_t>();
-  };
-  const auto highest = std::ranges::max_element(reports, {}, get_position);
-  const auto [timeline, lsn] = get_position(*highest);
-  if (own.wal->is_primary || std::pair(timeline, lsn) <= std::pair(own.wal->timeline, own.wal->lsn)) {
-    return CopyStatus::comparable;
-  }
-  if (!own.wal->is_replay_idle || (own.may_lead && highest->second.may_lead)) return CopyStatus::behind;
-  // At a cold start the source leads, unless it proves to be damaged.
-  wal_source_ = highest->first;
-  is_yielding_ = !is_caught_up_;
-  std::ignore = postgresql_.receive_wal(*members_.find_node(wal_source_), {timeline, lsn});
-  const bool has_progress = query_wal_state(members_, node_).value_or(WalState()).lsn > own.wal->lsn;
-  fruitless_stream_count_ = has_progress ? 0 : fruitless_stream_count_ + 1;
-  return fruitless_stream_count_ < kMaxFruitlessStreamCount ? CopyStatus::behind : CopyStatus::absent;
-}
-
-void Election::end_alignment() {
-  is_yielding_ = false;
-  fruitless_stream_count_ = 0;
-}
-
-// Patroni replaces the key `sync`, with a compare-and-swap, just before it asks for approval.
-Result<bool> Election::was_synchronous_standby() {
-  const EtcdEntry current = FTA_TRY(etcd_.get("sync"));
-  if (current.revision == 0 || FTA_TRY(parse_json<SyncState>(current.value)).leader != node_.name) return false;
-  const EtcdEntry previous = FTA_TRY(etcd_.get("sync", current.revision - 1));
-  return previous.revision != 0 && FTA_TRY(parse_json<SyncState>(previous.value)).sync_standby == node_.name;
-}
-
-Status Election::record_as_complete() {
-  const EtcdEntry leader = FTA_TRY(etcd_.get("leader"));
-  if (leader.value == node_.name &&
-      FTA_TRY(etcd_.compare_and_set({{"leader", leader.revision}}, kCompleteMemberKey, node_.name))) {
+Order Election::advance_without_leader(const Statuses& voters) {
+  if (!leaderless_since_s_) leaderless_since_s_ = now_s_;
+  if (is_eligible()) {
+    const auto rank =
+        std::ranges::count_if(voters, [&](const auto& voter) { return voter.is_eligible && voter.name < name_; });
+    if (now_s_ >= *leaderless_since_s_ + static_cast<double>(rank) * get_timeout_s() / 2) propose_term();
     return {};
   }
-  return make_error(ErrorCode::fenced, "lost the leader key");
+  const size_t empty_count = std::ranges::count_if(voters, [&](const auto& voter) {
+    return voter.is_empty && voter.position == WalPosition() && (voter.is_fenced || voter.name == name_);
+  });
+  if (empty_count == state_.members.names.size() && name_ == state_.members.names.front()) return {OrderKind::create};
+  if (std::ranges::any_of(voters, &ElectionStatus::is_eligible)) return {};
+  // Members can be compared only at the same position.
+  wait_reason_ = "waiting for the comparison of the members";
+  const ElectionStatus& highest = *std::ranges::max_element(
+      voters, {}, [](const auto& voter) { return voter.is_running ? voter.position : WalPosition(); });
+  const bool is_behind = !server_.is_empty && highest.is_running && highest.position > server_.position;
+  return is_behind ? mirror_member(highest.name) : Order();
 }
 
-// The other standby can have unacknowledged WAL that the synchronous one lacks. It would then need a rewind, and until
-// that ends nothing could commit.
-void Election::collect_newer_wal(const Candidacy& candidacy) const {
-  const std::optional<WalState>& own = candidacy.reports.at(node_.name).wal;
-  for (const auto& [name, report] : candidacy.reports) {
-    if (!own || !report.is_caught_up || !report.wal || report.wal->is_primary) continue;
-    if (report.wal->timeline != own->timeline || report.wal->received_lsn <= own->received_lsn) continue;
-    const Status status = postgresql_.receive_wal(*members_.find_node(name), {own->timeline, report.wal->received_lsn});
-    spdlog::info("{} has newer WAL: {}", name,
-                 status ? "received it" : status.error().message + "; it will be rewound");
-  }
-}
-
-Status Election::try_to_approve_promotion() {
-  // Only this attempt can read the previous `sync` key, and it may fail.
-  const bool is_synchronous_standby = is_caught_up_ && was_synchronous_standby().value_or(false);
-  if (is_synchronous_standby) FTA_TRY(record_as_complete());
-  const Candidacy candidacy = gather_candidacy();
-  FTA_TRY(check_promotion(candidacy));
-  if (candidacy.is_complete_in_etcd) collect_newer_wal(candidacy);
-  FTA_TRY(record_as_complete());
-
-  const WalState wal = *candidacy.reports.at(node_.name).wal;
-  const json::value reservation = to_json(TimelineReservation{wal.timeline + 1, node_.name});
-  for (const auto& entry : candidacy.reports) {
-    FTA_TRY(members_.call<json::value>(*members_.find_node(entry.first), "/reserve", reservation));
-  }
-  FTA_TRY(postgresql_.create_replication_slots());
-  spdlog::info("approved the promotion at timeline {}, LSN {:X}; {} members answered, synchronous standby: {}",
-               wal.timeline, wal.lsn, candidacy.reports.size(), is_synchronous_standby);
-  forced_until_s_ = 0;
-  is_caught_up_ = true;
-  return {};
-}
-
-Status Election::approve_promotion() {
-  const double deadline_s = get_monotonic_s() + kApprovalTimeoutS;
-  Status status;
-  while (!(status = try_to_approve_promotion()) && get_monotonic_s() < deadline_s) sleep_for(0.05);
-  if (!status) spdlog::warn("refused the promotion: {}", status.error().message);
-  return status;
+// A copy that has forked from the other member's, or lacks too much WAL, leaves the election to the others for a while.
+Order Election::mirror_member(const std::string& name) {
+  if (is_order_in(OrderKind::mirror, OrderProgress::failed)) step_down(kMirrorRetryDelayS);
+  return now_s_ < ineligible_until_s_ ? Order() : Order{OrderKind::mirror, name};
 }
 
 }  // namespace fta::catalog_member

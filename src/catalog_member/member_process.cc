@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -12,13 +13,12 @@
 namespace fta::catalog_member {
 namespace {
 
-// Keeps the caller's variables for PostgreSQL, etcd, Patroni and proxies from the children.
+// Keeps the caller's variables for PostgreSQL from the children.
 void reset_environment(const MemberDirectory& directory) {
   std::map<std::string, std::string> variables = {{"HOME", directory.get_path(".")}, {"LC_ALL", "C"}};
   for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "TZ"}) {
     if (const char* value = std::getenv(name)) variables[name] = value;
   }
-  variables["GOMAXPROCS"] = "2";
   ::clearenv();
   for (const auto& [name, value] : variables) ::setenv(name.c_str(), value.c_str(), 1);
 }
@@ -28,6 +28,10 @@ void reset_environment(const MemberDirectory& directory) {
 Status configure_member_process(const MemberDirectory& directory) {
   if (::chdir("/") != 0) return make_system_error("chdir", "/");
   reset_environment(directory);
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("get", "RLIMIT_NOFILE");
+  limit.rlim_cur = limit.rlim_max;
+  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("raise", "RLIMIT_NOFILE");
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   ::signal(SIGPIPE, SIG_IGN);
   spdlog::flush_on(spdlog::level::info);

@@ -19,22 +19,34 @@ bool has_finished_verification(const std::string& name, const std::map<std::stri
 Members::Members(const ClusterConfig& config, auth::Secrets secrets)
     : settings_(config.settings),
       secrets_(std::move(secrets)),
-      nodes_(select_nodes(config.nodes, Role::catalog)),
+      node_lists_{select_nodes(config.nodes, Role::catalog)},
       backup_nodes_(select_nodes(config.nodes, Role::backup)),
       client_(
           {.connect_timeout_s = kCallTimeoutS, .io_timeout_s = kCallTimeoutS, .tls_ca_file = settings_.tls_ca_file}) {}
 
+std::vector<NodeConfig> Members::get_nodes() const {
+  const std::lock_guard lock(mutex_);
+  return node_lists_.front();
+}
+
+void Members::set_nodes(std::vector<NodeConfig> nodes) {
+  const std::lock_guard lock(mutex_);
+  const auto known = std::ranges::find(node_lists_, to_json(nodes), to_json<std::vector<NodeConfig>>);
+  if (known == node_lists_.end()) {
+    node_lists_.push_front(std::move(nodes));
+  } else {
+    node_lists_.splice(node_lists_.begin(), node_lists_, known);
+  }
+}
+
 const NodeConfig* Members::find_node(std::string_view name) const {
-  const auto found = std::find_if(nodes_.begin(), nodes_.end(), [&](const auto& node) { return node.name == name; });
-  return found == nodes_.end() ? nullptr : &*found;
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(node_lists_.front(), name, &NodeConfig::name);
+  return found == node_lists_.front().end() ? nullptr : &*found;
 }
 
 std::string Members::get_url(const NodeConfig& node, MemberPortOffset offset) const {
   return (has_tls() ? "https://" : "http://") + format_address(node.host, node.port + offset);
-}
-
-std::string Members::get_listen_url(const NodeConfig& node, MemberPortOffset offset) const {
-  return get_url({.host = node.listen_address, .port = node.port}, offset);
 }
 
 }  // namespace fta::catalog_member

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <future>
+#include <list>
+#include <mutex>
 
 #include "auth/secrets.h"
 #include "catalog_member/verification_state.h"
@@ -10,34 +12,27 @@
 
 namespace fta::catalog_member {
 
-// Of a call to a supervisor. An unresponsive member delays each step of a failover by this much.
+// Of a call to a supervisor.
 constexpr double kCallTimeoutS = 0.7;
 
 constexpr const char* kBackupSlotPrefix = "fta_backup_";  // The SQL function wait_for_backup classifies slots by it.
 
-// Returns the replication slot of a backup node, or the one that Patroni keeps for a catalog member. It needs no
-// escaping.
+// Returns the replication slot of a backup node or a catalog member. It needs no escaping.
 std::string get_slot_name(const NodeConfig& node);
-
-struct EtcdState {
-  std::string nonce;                                   // Identifies one attempt to enter an etcd cluster.
-  std::string token;                                   // Identifies its etcd cluster; empty while it has none.
-  std::map<std::string, std::string> initial_members;  // The nonces of that cluster's first members, by name.
-  bool has_quorum = false;
-  FTA_FIELDS(EtcdState, nonce, token, initial_members, has_quorum)
-};
 
 // A supervisor's answer to /state, which comes from its memory.
 struct MemberState {
-  EtcdState etcd;
-  bool is_primary = false;
-  bool is_protected = false;  // It is the primary, and has named the synchronous standby that it needs.
-  bool is_current = false;    // It is the primary, or has caught up and is on the primary's timeline.
-  int failure_count = 0;      // Starts in which a program failed, since it was last current.
-  int stall_count = 0;        // Since it was last in its expected state.
-  std::string message;        // The last failure, or the reason why it does not lead.
   VerificationState verification;
-  FTA_FIELDS(MemberState, etcd, verification, is_primary, is_protected, is_current, failure_count, stall_count, message)
+  int64_t term = 0;
+  std::vector<std::string> member_names;  // The voting members.
+  std::vector<NodeConfig> members;        // Their addresses, and those of members that are about to join.
+  bool is_primary = false;                // It is the primary of `term`, and has recently committed on a quorum.
+  bool is_current = false;                // It is the primary, or has caught up and follows it.
+  int failure_count = 0;                  // Failed attempts to create or start a database that has never run.
+  int stall_count = 0;                    // Since it last fulfilled an order of the election.
+  std::string message;                    // The last failure, or the reason why there is no primary.
+  FTA_FIELDS(MemberState, verification, term, member_names, members, is_primary, is_current, failure_count, stall_count,
+             message)
 };
 
 // True if member `name` is verified, and is not a fresh clone that a third member is about to confirm.
@@ -50,16 +45,17 @@ class Members {
 
   const Settings& get_settings() const { return settings_; }
   const auth::Secrets& get_secrets() const { return secrets_; }
-  const std::vector<NodeConfig>& get_nodes() const { return nodes_; }
+  std::vector<NodeConfig> get_nodes() const;
+  // For a supervisor, which learns the current members from the election.
+  void set_nodes(std::vector<NodeConfig> nodes);
   const std::vector<NodeConfig>& get_backup_nodes() const { return backup_nodes_; }
   const http::Client& get_client() const { return client_; }
   bool has_tls() const { return !settings_.tls_certificate_file.empty(); }
-  bool is_majority(size_t count) const { return count > nodes_.size() / 2; }
+  bool is_majority(size_t count) const { return count > get_nodes().size() / 2; }
 
-  // Returns nullptr for an unknown name.
+  // Returns nullptr for an unknown name. The result stays valid after set_nodes.
   const NodeConfig* find_node(std::string_view name) const;
   std::string get_url(const NodeConfig& node, MemberPortOffset offset) const;
-  std::string get_listen_url(const NodeConfig& node, MemberPortOffset offset) const;
 
   template <class Output>
   Result<Output> call(const NodeConfig& node, const std::string& path, const json::value& body = {}) const {
@@ -74,8 +70,8 @@ class Members {
   template <class Output>
   std::map<std::string, Output> call_all(const std::string& path, const json::value& body = {}) const {
     std::map<std::string, std::future<Result<Output>>> calls;
-    for (const NodeConfig& node : nodes_) {
-      calls[node.name] = std::async(std::launch::async, [&] { return call<Output>(node, path, body); });
+    for (const NodeConfig& node : get_nodes()) {
+      calls[node.name] = std::async(std::launch::async, [&, node] { return call<Output>(node, path, body); });
     }
     std::map<std::string, Output> outputs;
     for (auto& [name, pending_call] : calls) {
@@ -89,7 +85,8 @@ class Members {
  private:
   Settings settings_;
   auth::Secrets secrets_;
-  std::vector<NodeConfig> nodes_;
+  mutable std::mutex mutex_;
+  std::list<std::vector<NodeConfig>> node_lists_;  // Every distinct list so far, with the current one first.
   std::vector<NodeConfig> backup_nodes_;
   http::Client client_;
 };

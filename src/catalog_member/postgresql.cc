@@ -7,8 +7,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "catalog/connection.h"
-#include "catalog_member/server_log.h"
+#include "catalog_member/server_parameters.h"
 #include "catalog_member/wal_directory.h"
 #include "common/clock.h"
 #include "common/process.h"
@@ -16,9 +15,13 @@
 namespace fta::catalog_member {
 namespace {
 
-constexpr double kOpenTimeoutS = 5;
 constexpr double kShutdownTimeoutS = 5;
-constexpr int kToolConnectionCount = 64;
+constexpr size_t kMaxNameLength = 63;  // PostgreSQL truncates a longer application_name.
+constexpr const char* kAbandonedPositionFile = "abandoned-position.json";
+// A primary that has restarted can have an old disk.
+constexpr const char* kPrimaryOnly = "target_session_attrs=primary";
+constexpr const char* kRoleFile = "role.conf";
+constexpr const char* kUnconfirmingName = "fta:copy";  // An application_name that matches no standby name.
 
 // A standby refuses a lower limit than the one under which its WAL was written. The labels are pg_controldata's.
 constexpr std::pair<const char*, const char*> kRecordedLimitLabels[] = {
@@ -28,28 +31,26 @@ constexpr std::pair<const char*, const char*> kRecordedLimitLabels[] = {
     {"max_wal_senders", "max_wal_senders setting"},
     {"max_worker_processes", "max_worker_processes setting"}};
 
-struct WalQueryRow : WalState {
-  std::string upstream_parameters;
-  FTA_FIELDS(WalQueryRow, is_primary, lsn, received_lsn, is_replay_idle, upstream_parameters)
-};
-
-// The position is read last, so that it is final if the other values say so.
+// The positions are read last, so that they are final if the server is detached.
 constexpr const char* kWalQuery = R"sql(
   SELECT json_build_object(
     'is_primary', NOT pg_is_in_recovery(),
-    'upstream_parameters',
-      concat(current_setting('primary_conninfo'), ' ', (SELECT conninfo FROM pg_stat_wal_receiver), ' '),
-    'is_replay_idle', EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-                              AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')),
-    'received_lsn', greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0',
-    'lsn', CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'))sql";
-
-std::string format_megabytes(int64_t byte_count) { return fmt::format("{}MB", byte_count >> 20); }
+    'standby_names', current_setting('synchronous_standby_names'),
+    'startup_pid', min(pid) FILTER (WHERE backend_type = 'startup'),
+    'is_detached', bool_or(wait_event = 'RecoveryRetrieveRetryInterval') AND NOT bool_or(backend_type = 'walreceiver'),
+    'received_lsn', pg_last_wal_receive_lsn() - '0/0',
+    'lsn', CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0')
+  FROM pg_stat_get_activity(NULL) WHERE pg_is_in_recovery())sql";
 
 // For postgresql.conf.
 std::string format_parameter_line(std::string_view name, const std::string& value) {
   return fmt::format("{} = '{}'\n", name,
                      boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "''"));
+}
+
+// The term keeps a standby from confirming the commits of a later term of the same primary.
+std::string make_standby_name(const std::string& member_name, int64_t term) {
+  return fmt::format("{}:{}", term, member_name).substr(0, kMaxNameLength);
 }
 
 }  // namespace
@@ -67,76 +68,8 @@ Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members&
   return catalog::Connection::open(parameters, catalog::make_deadline_check(timeout_s));
 }
 
-Result<WalState> query_wal_state(const Members& members, const NodeConfig& node, double timeout_s) {
-  const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(timeout_s);
-  const auto connection = FTA_TRY(connect_as_superuser(members, node, timeout_s));
-  WalQueryRow row = FTA_TRY(connection->execute_sql(kWalQuery, {}, is_overdue).and_then(parse_json<WalQueryRow>));
-  row.timeline = std::stoll(FTA_TRY(connection->execute_sql("IDENTIFY_SYSTEM", {}, is_overdue, 1)));
-  for (const NodeConfig& member : members.get_nodes()) {
-    if (boost::contains(row.upstream_parameters, fmt::format("host={} port={} ", member.host, member.port))) {
-      row.upstreams.push_back(member.name);
-    }
-  }
-  return row;
-}
-
-std::map<std::string, std::string> make_server_parameters(const Members& members) {
-  const Settings& settings = members.get_settings();
-  const int64_t process_count = settings.buffer_nodes + settings.tape_servers + settings.schedulers;
-  // Each process also has control connections, and leaves backends behind when it abandons a call.
-  const int64_t connection_count = process_count * (settings.catalog_connections + 4);
-  std::map<std::string, std::string> parameters = {
-      {"max_connections", std::to_string(connection_count + kToolConnectionCount)},
-      {"shared_buffers", format_megabytes(settings.catalog_shared_buffers_bytes)},
-      {"max_wal_size", format_megabytes(settings.catalog_max_wal_bytes)},
-      {"wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes / 2)},
-      {"max_slot_wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes * 4)},
-      // While nothing commits, abandoned backends use up all other connections.
-      {"superuser_reserved_connections", "16"},
-      {"max_wal_senders", "24"},
-      {"max_worker_processes", "8"},
-      {"wal_level", "replica"},
-      {"wal_log_hints", "on"},
-      {"wal_compression", "lz4"},
-      {"wal_retrieve_retry_interval", "200ms"},
-      {"wal_sender_timeout", "15s"},
-      {"wal_receiver_timeout", "15s"},
-      {"deadlock_timeout", "100ms"},
-      // After a vacuum or an ANALYZE, every backend plans its statements on that table again (journal/scale-out.md).
-      {"autovacuum_naptime", fmt::format("{}s", std::clamp<int64_t>(process_count / 8, 2, 60))},
-      {"autovacuum_max_workers", "12"},
-      // Vacuum does not wait for the standby, so commits queue behind its WAL. This is 80 MB/s of dirtied pages.
-      {"autovacuum_vacuum_cost_limit", "400"},
-      {"max_locks_per_transaction", "256"},  // A batch of uploads takes two advisory locks for each.
-      {"work_mem", "16MB"},
-      {"random_page_cost", "1.1"},
-      {"jit", "off"},
-      {"tcp_keepalives_idle", "5"},
-      {"tcp_keepalives_interval", "2"},
-      {"tcp_keepalives_count", "3"},
-      {"tcp_user_timeout", "11000"},
-      {"log_line_prefix", kLogLinePrefix},
-      {"track_commit_timestamp", "on"},  // A second record of each commit, beside pg_xact; see abort_uploads.
-      {"log_checkpoints", "off"},
-      {"log_parameter_max_length", "0"},
-      {"unix_socket_directories", ""},
-      {"ssl", members.has_tls() ? "on" : "off"},
-      {"ssl_cert_file", "../certificate.pem"},
-      {"ssl_key_file", "../key.pem"}};
-  for (const std::string& assignment : settings.catalog_parameters) {
-    const size_t separator = assignment.find('=');
-    parameters[boost::trim_copy(assignment.substr(0, separator))] = boost::trim_copy(assignment.substr(separator + 1));
-  }
-  return parameters;
-}
-
 std::string Postgresql::get_program(std::string_view name) const {
   return std::filesystem::path(members_.get_settings().postgresql_bin_directory) / name;
-}
-
-bool Postgresql::is_empty() const {
-  return !directory_.contains(make_data_path("global/pg_control")) &&
-         (directory_.contains(kChangeMarker) || !directory_.contains(make_data_path("base")));
 }
 
 Status Postgresql::check_version() const {
@@ -146,7 +79,36 @@ Status Postgresql::check_version() const {
                     get_program("postgres"), boost::trim_copy(output));
 }
 
-Status Postgresql::initialize_data_directory() const {
+Status Postgresql::prepare_directory() const {
+  for (const char* name : {"etcd", "bin", "patroni.yml", "promote.curl", "pgpass"}) FTA_TRY(directory_.remove(name));
+  if (is_new()) FTA_TRY(remove_abandoned_position());
+  return directory_.write("peer.pgpass", fmt::format("*:*:*:postgres:{}\n", members_.get_secrets().superuser_password));
+}
+
+bool Postgresql::is_empty() const {
+  return directory_.contains(kChangeMarker) ||
+         (!directory_.contains(make_data_path("global/pg_control")) && !directory_.contains(make_data_path("base")));
+}
+
+bool Postgresql::needs_more_wal() const {
+  return !is_empty() && (directory_.contains(make_data_path("backup_label")) ||
+                         read_control_value("Backup start location").value_or("0/0") != "0/0");
+}
+
+Result<std::string> Postgresql::get_system_id() {
+  if (system_id_.empty() && !is_empty()) system_id_ = FTA_TRY(read_control_value("Database system identifier"));
+  return system_id_;
+}
+
+Result<std::string> Postgresql::read_control_value(const std::string& label) const {
+  const std::string output = FTA_TRY(run_child({get_program("pg_controldata"), directory_.get_path(kDataDirectory)}));
+  const size_t position = output.find(label + ":");
+  if (position == std::string::npos) return make_error(ErrorCode::internal, "pg_controldata printed no {}", label);
+  const size_t start = position + label.size() + 1;
+  return boost::trim_copy(output.substr(start, output.find('\n', start) - start));
+}
+
+Status Postgresql::initialize_data_directory() {
   spdlog::info("all members are empty: creating the database");
   const std::string staging_name = "postgresql.new";
   const std::string staging_path = directory_.get_path(staging_name);
@@ -162,63 +124,63 @@ Status Postgresql::initialize_data_directory() const {
                                 secrets.superuser_password, secrets.catalog_password)));
   FTA_TRY(run_child({get_program("initdb"), "--sync-only", staging_path}));
   FTA_TRY(rename_file(staging_path, directory_.get_path(kDataDirectory)));
-  return sync_directory(directory_.get_path("."));
+  return end_change();
 }
 
-Status Postgresql::create_replication_slots() const {
-  const auto connection = FTA_TRY(connect_as_superuser(members_, node_));
-  for (const NodeConfig& member : members_.get_nodes()) {
-    if (member.name == node_.name) continue;
-    FTA_TRY(connection->execute_sql(fmt::format("SELECT pg_create_physical_replication_slot('{0}', true) "
-                                                "WHERE '{0}' NOT IN (SELECT slot_name FROM pg_replication_slots)",
-                                                get_slot_name(member)),
-                                    {}, catalog::make_deadline_check(kQueryTimeoutS)));
-  }
-  return {};
+Status Postgresql::discard_data() {
+  FTA_TRY(begin_change());
+  return directory_.remove(kDataDirectory);
 }
 
-Status Postgresql::receive_wal(const NodeConfig& peer, const WalPosition& target) const {
-  FTA_TRY(
-      directory_.write("peer.pgpass", fmt::format("*:*:*:postgres:{}\n", members_.get_secrets().superuser_password)));
-  auto parameters = catalog::make_connection_parameters(members_.get_settings(), peer);
-  parameters.insert({{"user", "postgres"}, {"passfile", directory_.get_path("peer.pgpass")}});
-  // Patroni and start() both rewrite this file before the server next follows anyone.
-  const std::string name = make_data_path("postgresql.conf");
-  FTA_TRY(directory_.write(
-      name, FTA_TRY(read_file(directory_.get_path(name))) + "\nprimary_slot_name = ''\n" +
-                format_parameter_line("primary_conninfo", catalog::format_connection_string(parameters))));
-  FTA_TRY(FTA_TRY(connect_as_superuser(members_, node_))
-              ->execute_sql("SELECT pg_reload_conf()", {}, catalog::make_deadline_check(kQueryTimeoutS)));
-  const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(kQueryTimeoutS);
-  while (true) {
-    const WalState state = FTA_TRY(query_wal_state(members_, node_));
-    if (state.timeline == target.timeline && state.received_lsn >= target.lsn) return {};
-    if (is_overdue()) return make_error(ErrorCode::timeout, "the WAL has not arrived in {} s", kQueryTimeoutS);
-    sleep_for(0.02);
-  }
+Status Postgresql::begin_change() {
+  system_id_.clear();
+  return directory_.write(kChangeMarker, "");
 }
 
-Status Postgresql::discard_data() const {
-  FTA_TRY(directory_.write(kChangeMarker, ""));
-  FTA_TRY(directory_.remove(kDataDirectory));
+Status Postgresql::end_change() const {
+  FTA_TRY(sync_directory(directory_.get_path(".")));
   FTA_TRY(directory_.remove(kChangeMarker));
   return sync_directory(directory_.get_path("."));
 }
 
-Result<std::string> Postgresql::read_control_value(const std::string& label) const {
-  const std::string output = FTA_TRY(run_child({get_program("pg_controldata"), directory_.get_path(kDataDirectory)}));
-  const size_t position = output.find(label + ":");
-  if (position == std::string::npos) return make_error(ErrorCode::internal, "pg_controldata printed no {}", label);
-  const size_t start = position + label.size() + 1;
-  return boost::trim_copy(output.substr(start, output.find('\n', start) - start));
+Status Postgresql::save_abandoned_position(const WalPosition& position) const {
+  return directory_.write(kAbandonedPositionFile, format_json(position));
 }
 
-bool Postgresql::needs_more_wal() const {
-  return !is_empty() && (directory_.contains(kChangeMarker) || directory_.contains(make_data_path("backup_label")) ||
-                         read_control_value("Backup start location").value_or("0/0") != "0/0");
+WalPosition Postgresql::read_abandoned_position() const {
+  return read_file(directory_.get_path(kAbandonedPositionFile))
+      .and_then(parse_json<WalPosition>)
+      .value_or(WalPosition());
 }
 
-Status Postgresql::write_standby_configuration() const {
+Status Postgresql::remove_abandoned_position() const { return directory_.remove(kAbandonedPositionFile); }
+
+std::string Postgresql::make_peer_connection_string(const NodeConfig& peer, const std::string& application_name) const {
+  auto parameters = catalog::make_connection_parameters(members_.get_settings(), peer);
+  parameters.insert({{"user", "postgres"},
+                     {"dbname", "postgres"},
+                     {"passfile", directory_.get_path("peer.pgpass")},
+                     {"application_name", application_name}});
+  return catalog::format_connection_string(parameters);
+}
+
+std::vector<std::string> Postgresql::make_clone_command(const NodeConfig& source) const {
+  return {get_program("pg_basebackup"),
+          "--no-password",
+          "--checkpoint=fast",
+          "--no-manifest",
+          "--pgdata",
+          directory_.get_path(kDataDirectory),
+          "--dbname",
+          make_peer_connection_string(source, kUnconfirmingName) + kPrimaryOnly};
+}
+
+std::vector<std::string> Postgresql::make_rewind_command(const NodeConfig& source) const {
+  return {get_program("pg_rewind"), "--target-pgdata", directory_.get_path(kDataDirectory), "--source-server",
+          make_peer_connection_string(source, kUnconfirmingName) + kPrimaryOnly};
+}
+
+Status Postgresql::write_configuration() const {
   auto parameters = make_server_parameters(members_);
   for (const auto& [name, label] : kRecordedLimitLabels) {
     const int recorded_limit = std::atoi(FTA_TRY(read_control_value(label)).c_str());
@@ -226,63 +188,138 @@ Status Postgresql::write_standby_configuration() const {
   }
   parameters.insert(
       {{"listen_addresses", node_.listen_address}, {"port", std::to_string(node_.port)}, {"cluster_name", "fta"}});
-  // Patroni's postgresql.conf includes the base file too. It drops synchronous_standby_names on a former primary, and
-  // sets it again just before a promotion, but no commit waits until the checkpointer has read that change.
-  FTA_TRY(directory_.write(make_data_path("postgresql.base.conf"),
-                           members_.get_nodes().size() > 1 ? "synchronous_standby_names = '*'\n" : ""));
-  std::string text = "include 'postgresql.base.conf'\n";
+  std::string text;
   for (const auto& [name, value] : parameters) text += format_parameter_line(name, value);
-  FTA_TRY(directory_.write(make_data_path("postgresql.conf"), text));
+  FTA_TRY(directory_.write(make_data_path("postgresql.conf"), fmt::format("{}include '../{}'\n", text, kRoleFile)));
   FTA_TRY(directory_.write(make_data_path("pg_hba.conf"),
                            fmt::format("{0} all all all scram-sha-256\n{0} replication postgres all scram-sha-256\n",
                                        members_.has_tls() ? "hostssl" : "host")));
   return directory_.write(make_data_path("standby.signal"), "");
 }
 
-std::optional<WalPosition> Postgresql::find_wal_end() const {
-  const auto position = catalog_member::find_wal_end(directory_.get_path(make_data_path("pg_wal")));
-  return position ? std::optional(*position) : std::nullopt;
+// Every start writes the file again, so it needs no sync, which would delay a failover.
+Status Postgresql::set_role_parameters(std::map<std::string, std::string> parameters) {
+  // Commits wait only once the checkpointer has seen a non-empty value, so a standby has one that matches nothing.
+  parameters.try_emplace("synchronous_standby_names", "\"(none)\"");
+  standby_names_ = parameters.at("synchronous_standby_names");
+  std::string text;
+  for (const auto& [name, value] : parameters) text += format_parameter_line(name, value);
+  if (text == role_configuration_) return {};
+  const std::string path = directory_.get_path(kRoleFile);
+  if (!(std::ofstream(path + ".new") << text << std::flush)) return make_system_error("write", path);
+  FTA_TRY(rename_file(path + ".new", path));
+  role_configuration_ = text;
+  return pid_ == 0 ? Status() : signal_process(pid_, {get_own_tag()}, SIGHUP);
 }
 
-Status Postgresql::start(int log_descriptor) {
-  pid_ = 0;
-  if (is_empty() || directory_.contains(kChangeMarker)) return discard_data();
+Status Postgresql::set_upstream(const NodeConfig& upstream, std::optional<int64_t> term) {
+  const std::string name = term ? make_standby_name(node_.name, *term) : kUnconfirmingName;
+  return set_role_parameters({{"primary_conninfo", make_peer_connection_string(upstream, name)},
+                              {"primary_slot_name", term ? get_slot_name() : ""}});
+}
+
+Status Postgresql::set_standbys(const std::vector<std::string>& member_names, int64_t term) {
+  std::vector<std::string> names;
+  for (const std::string& name : member_names) {
+    if (name != node_.name) names.push_back(fmt::format("\"{}\"", make_standby_name(name, term)));
+  }
+  const std::string value =
+      names.empty() ? "" : fmt::format("ANY {} ({})", member_names.size() / 2, fmt::join(names, ", "));
+  return set_role_parameters({{"synchronous_standby_names", value}});
+}
+
+Status Postgresql::drop_unused_slots(const std::vector<std::string>& member_names) {
+  std::string slot_names;
+  for (const std::string& name : member_names) {
+    slot_names += fmt::format(", '{}'", catalog_member::get_slot_name({.name = name, .role = Role::catalog}));
+  }
+  FTA_TRY(execute_sql(fmt::format("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots "
+                                  "WHERE NOT active AND NOT starts_with(slot_name, '{}') AND slot_name NOT IN (''{})",
+                                  kBackupSlotPrefix, slot_names),
+                      catalog::make_deadline_check(kQueryTimeoutS)));
+  return {};
+}
+
+Status Postgresql::signal_startup_process() const {
+  if (last_state_.startup_pid == 0) return make_error(ErrorCode::internal, "PostgreSQL is not a standby");
+  return signal_process(last_state_.startup_pid, {get_own_tag()}, SIGHUP);
+}
+
+Status Postgresql::unblock_replay() {
+  FTA_TRY(execute_sql(R"sql(
+    SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
+    WHERE backend_type = 'client backend' AND state <> 'idle'
+          AND EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'startup'
+                      AND (wait_event_type IN ('Lock', 'BufferPin') OR starts_with(wait_event, 'RecoveryConflict'))))sql",
+                      catalog::make_deadline_check(kQueryTimeoutS)));
+  return {};
+}
+
+Status Postgresql::request_promotion() {
+  is_promoted_ = true;
+  FTA_TRY(execute_sql("SELECT pg_promote(false)", catalog::make_deadline_check(kQueryTimeoutS)));
+  return {};
+}
+
+void Postgresql::request_checkpoint() const {
+  if (const auto connection = connect_as_superuser(members_, node_)) {
+    std::ignore = (*connection)->execute_sql("CHECKPOINT", {}, [] { return true; });
+  }
+}
+
+Status Postgresql::start_server(const NodeConfig* upstream) {
   const std::string data_path = directory_.get_path(kDataDirectory);
   if (::chmod(data_path.c_str(), 0700) != 0) return make_system_error("chmod", data_path);
-  FTA_TRY(directory_.remove(make_data_path("postmaster.pid")));
-  FTA_TRY(remove_unreached_timelines(directory_.get_path(make_data_path("pg_wal"))));
-  FTA_TRY(write_standby_configuration());
-  pid_ = FTA_TRY(start_child({get_program("postgres"), "-D", data_path}, STDIN_FILENO, STDOUT_FILENO, log_descriptor));
+  // The slots of a former primary would keep its WAL for good.
+  for (const char* name : {"postmaster.pid", "promote", "pg_replslot"})
+    FTA_TRY(directory_.remove(make_data_path(name)));
+  FTA_TRY(create_synced_directories(directory_.get_path(make_data_path("pg_replslot"))));
+  FTA_TRY(remove_unreached_timelines(get_wal_path()));
+  FTA_TRY(write_configuration());
+  FTA_TRY(upstream == nullptr ? clear_upstream() : set_upstream(*upstream, {}));
+  FTA_TRY(get_system_id());
+  pid_ = FTA_TRY(start_child({get_program("postgres"), "-D", data_path}, STDIN_FILENO, STDOUT_FILENO, log_descriptor_));
   return {};
 }
 
-Status Postgresql::wait_for_recovery(const std::stop_token& stop_token,
-                                     const std::function<Status()>& check_progress) const {
-  double deadline_s = get_monotonic_s() + kOpenTimeoutS;
-  while (pid_ != 0 && !query_wal_state(members_, node_)) {
-    if (!is_child_running(pid_)) return make_error(ErrorCode::corrupt, "PostgreSQL has exited during recovery");
-    if (!sleep_for(0.05, stop_token)) return make_error(ErrorCode::cancelled, "stopping");
-    if (get_monotonic_s() < deadline_s) continue;
-    if (FTA_TRY(read_control_value("Database cluster state")) == "in archive recovery") {
-      stop();
-      break;
-    }
-    FTA_TRY(check_progress());
-    deadline_s = get_monotonic_s() + 1;
-  }
+bool Postgresql::is_started() const { return pid_ != 0 && is_child_running(pid_); }
+
+Status Postgresql::kill_server() {
+  connection_.reset();
+  FTA_TRY(kill_processes({get_own_tag()}));
+  pid_ = 0;
+  is_promoted_ = false;
   return {};
 }
 
-void Postgresql::stop() const {
-  pid_t pid = 0;
-  std::ifstream(directory_.get_path(make_data_path("postmaster.pid"))) >> pid;
-  // The supervisor is a subreaper, so a postmaster that Patroni started is its child too.
+void Postgresql::request_shutdown() const {
+  if (is_started()) ::kill(pid_, SIGINT);
+}
+
+void Postgresql::shut_down() const {
   for (const int signal : {SIGINT, SIGQUIT}) {
-    if (pid <= 0 || !is_child_running(pid)) return;
-    ::kill(pid, signal);
+    if (!is_started()) return;
+    ::kill(pid_, signal);
     const double deadline_s = get_monotonic_s() + kShutdownTimeoutS;
-    while (is_child_running(pid) && get_monotonic_s() < deadline_s) sleep_for(0.01);
+    while (is_started() && get_monotonic_s() < deadline_s) sleep_for(0.01);
   }
+}
+
+Result<std::string> Postgresql::execute_sql(const std::string& sql, const catalog::AbandonCheck& should_abandon,
+                                            int column_index) {
+  if (!connection_) connection_ = FTA_TRY(connect_as_superuser(members_, node_));
+  Result<std::string> value = connection_->execute_sql(sql, {}, should_abandon, column_index);
+  if (!value) connection_.reset();
+  return value;
+}
+
+Result<WalState> Postgresql::query_wal_state(const catalog::AbandonCheck& should_abandon) {
+  const catalog::AbandonCheck is_abandoned = [&, is_overdue = catalog::make_deadline_check(kQueryTimeoutS)] {
+    return should_abandon() || is_overdue();
+  };
+  WalState state = FTA_TRY(execute_sql(kWalQuery, is_abandoned).and_then(parse_json<WalState>));
+  state.timeline = std::stoll(FTA_TRY(execute_sql("IDENTIFY_SYSTEM", is_abandoned, 1)));
+  return last_state_ = state;
 }
 
 }  // namespace fta::catalog_member

@@ -1,10 +1,10 @@
-// A catalog member's PostgreSQL server, up to the point where Patroni takes it over.
+// A catalog member's PostgreSQL server: its directory, its configuration and its processes.
 #pragma once
 
 #include "catalog/connection.h"
+#include "catalog_member/election_types.h"
 #include "catalog_member/member_directory.h"
 #include "catalog_member/members.h"
-#include "catalog_member/promotion.h"
 
 namespace fta::catalog_member {
 
@@ -17,62 +17,108 @@ std::map<std::string, std::string> make_superuser_parameters(const Members& memb
 Result<std::unique_ptr<catalog::Connection>> connect_as_superuser(const Members& members, const NodeConfig& node,
                                                                   double timeout_s = kQueryTimeoutS);
 
-// Asks the server of any member.
-Result<WalState> query_wal_state(const Members& members, const NodeConfig& node, double timeout_s = kQueryTimeoutS);
+// What a running server reports.
+struct WalState {
+  bool is_primary = false;
+  bool is_detached = false;  // It has no WAL receiver, and its replay sleeps for lack of WAL.
+  int64_t timeline = 0;
+  int64_t lsn = 0;  // Flushed by a primary; replayed by a standby.
+  int64_t received_lsn = 0;
+  int startup_pid = 0;
+  std::string standby_names;
+  FTA_FIELDS(WalState, is_primary, is_detached, lsn, received_lsn, startup_pid, standby_names)
+};
 
-// Returns the server's parameters, by name.
-std::map<std::string, std::string> make_server_parameters(const Members& members);
-
-// Only the thread that supervises the children may call the functions that start a program.
+// Must be used by one thread, with which its children end.
 class Postgresql {
  public:
   static constexpr const char* kDataDirectory = "postgresql";
   // Exists while a clone, a rewind or a removal changes the data directory.
   static constexpr const char* kChangeMarker = "postgresql.changing";
 
-  Postgresql(const Members& members, const NodeConfig& node, const MemberDirectory& directory)
-      : members_(members), node_(node), directory_(directory) {}
-
-  // Thread-safe.
-  bool is_empty() const;
-  // Thread-safe. Patroni creates the standbys' slots too, but only 2 s after a promotion, and until then nothing
-  // commits.
-  Status create_replication_slots() const;
-  // Thread-safe. Streams from another standby, until `target` has arrived.
-  Status receive_wal(const NodeConfig& peer, const WalPosition& target) const;
+  Postgresql(const Members& members, const NodeConfig& node, const MemberDirectory& directory, int log_descriptor)
+      : members_(members), node_(node), directory_(directory), log_descriptor_(log_descriptor) {}
 
   Status check_version() const;
+  // Writes the password for replication, and removes the files of Patroni and etcd, which release 0.1.0 ran.
+  Status prepare_directory() const;
 
-  // Creates the database. The data directory appears atomically.
-  Status initialize_data_directory() const;
-  Status discard_data() const;
-
-  // Starts the server as a standby with no upstream, unless it has no usable data. A crashed primary thus recovers
-  // without writing WAL, which on an old disk would fork its timeline. No process of the previous server may be left.
-  Status start(int log_descriptor);
-  // Returns when Patroni can take over: the server accepts connections, or is stopped because it needs more WAL.
-  // `check_progress` is called during a long crash recovery, and its error ends the wait.
-  Status wait_for_recovery(const std::stop_token& stop, const std::function<Status()>& check_progress) const;
-  // Shuts down cleanly if that is quick.
-  void stop() const;
-
-  // Returns the value that pg_controldata prints after `label`.
-  Result<std::string> read_control_value(const std::string& label) const;
+  // The data directory.
+  bool is_empty() const;
   // True if the data is a copy that has not yet replayed enough WAL to be consistent.
   bool needs_more_wal() const;
+  std::string get_data_path() const { return directory_.get_path(kDataDirectory); }
+  std::string get_wal_path() const { return directory_.get_path(make_data_path("pg_wal")); }
+  std::string get_slot_name() const { return catalog_member::get_slot_name(node_); }
+  Result<std::string> get_system_id();
+  // Returns the value that pg_controldata prints after `label`.
+  Result<std::string> read_control_value(const std::string& label) const;
+  // Creates the database. The data directory appears atomically.
+  Status initialize_data_directory();
+  Status discard_data();
+  // Between these two the member is empty, also after a crash: an unfinished clone or rewind can look valid.
+  Status begin_change();
+  Status end_change() const;
+  // From when a copy is given up until the next one opens, its position bounds the commits that the member has
+  // confirmed.
+  Status save_abandoned_position(const WalPosition& position) const;
+  WalPosition read_abandoned_position() const;
+  Status remove_abandoned_position() const;
+  // True if it has no copy, and was not replacing one.
+  bool is_new() const { return is_empty() && !directory_.contains(kChangeMarker); }
+  std::vector<std::string> make_clone_command(const NodeConfig& source) const;
+  std::vector<std::string> make_rewind_command(const NodeConfig& source) const;
 
-  // Thread-safe. Reads the WAL files; returns nothing if that fails.
-  std::optional<WalPosition> find_wal_end() const;
+  // Starts the server as a standby that confirms no commit. A crashed primary thus recovers without writing WAL, which
+  // on an old disk would fork its timeline. Precondition: kill_server has succeeded.
+  Status start_server(const NodeConfig* upstream = nullptr);
+  bool is_started() const;
+  // Kills all child processes.
+  Status kill_server();
+  void request_shutdown() const;
+  // Shuts down cleanly if that is quick.
+  void shut_down() const;
+
+  Result<WalState> query_wal_state(const catalog::AbandonCheck& should_abandon);
+  // With `term`, the standby confirms the commits of that term.
+  Status set_upstream(const NodeConfig& upstream, std::optional<int64_t> term);
+  Status clear_upstream() { return set_role_parameters({}); }
+  // After this, replay reads the configuration before it next wakes. The postmaster would forward the signal only
+  // later. Precondition: query_wal_state has succeeded.
+  Status signal_startup_process() const;
+  // Ends the running queries if one of them holds up replay.
+  Status unblock_replay();
+  // Makes commits wait for a majority of `member_names` in `term`.
+  Status set_standbys(const std::vector<std::string>& member_names, int64_t term);
+  // As of the last query_wal_state.
+  bool has_applied_standbys() const { return last_state_.standby_names == standby_names_; }
+  Status drop_unused_slots(const std::vector<std::string>& member_names);
+  Status request_promotion();
+  // True from request_promotion until the server is killed.
+  bool is_promoted() const { return is_promoted_; }
+  // Does not wait for it.
+  void request_checkpoint() const;
 
  private:
   std::string get_program(std::string_view name) const;
   static std::string make_data_path(std::string_view name) { return fmt::format("{}/{}", kDataDirectory, name); }
-  Status write_standby_configuration() const;
+  std::string make_peer_connection_string(const NodeConfig& peer, const std::string& application_name) const;
+  Status write_configuration() const;
+  Status set_role_parameters(std::map<std::string, std::string> parameters);
+  Result<std::string> execute_sql(const std::string& sql, const catalog::AbandonCheck& should_abandon,
+                                  int column_index = 0);
 
   const Members& members_;
   const NodeConfig& node_;
   const MemberDirectory& directory_;
+  const int log_descriptor_;
   pid_t pid_ = 0;
+  bool is_promoted_ = false;
+  std::string system_id_;
+  std::string standby_names_;
+  std::string role_configuration_;
+  WalState last_state_;
+  std::unique_ptr<catalog::Connection> connection_;
 };
 
 }  // namespace fta::catalog_member

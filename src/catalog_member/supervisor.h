@@ -1,5 +1,4 @@
-// The main process of a catalog member. It runs and restarts PostgreSQL, etcd and Patroni, and keeps a member with an
-// old or empty disk from leading (R8). See docs/catalog-cluster.md.
+// The main process of a catalog member. It takes part in the election, runs PostgreSQL, and verifies its copy.
 #pragma once
 
 #include "common/config.h"

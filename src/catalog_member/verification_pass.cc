@@ -85,7 +85,9 @@ Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_
   PassOptions structure_options = plan.options;
   structure_options.is_compared = true;
   PassOutcome outcome;
-  if (const auto damage = FTA_TRY(check_member_structure(own, structure_options, stop))) {
+  // Damage to the system catalogs can make this check fail, and the comparison then finds it.
+  const auto structure = check_member_structure(own, structure_options, stop);
+  if (const auto damage = structure.value_or(std::nullopt)) {
     if (!FTA_TRY(is_damage_shared(plan, structure_options, stop))) return PassOutcome{Verdict::damaged, *damage};
     outcome.shared_damage = *damage;
   }
@@ -113,6 +115,7 @@ Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_
   }
   compare_differing_peers(plan, peers, stop);
   outcome.verdict = judge_copy(plan.origin, peers);
+  if (outcome.verdict != Verdict::damaged && outcome.verdict != Verdict::disputed) FTA_TRY(structure);
   outcome.is_independent = is_confirmed_independent(plan.origin, peers);
   if (outcome.verdict == Verdict::sole_copy) {
     const auto damage = FTA_TRY(check_member_structure(own, plan.options, stop));

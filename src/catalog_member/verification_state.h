@@ -18,7 +18,7 @@ BOOST_DEFINE_ENUM_CLASS(CopyStatus, behind, absent, comparable)
 struct VerificationState {
   CopyStatus copy_status = CopyStatus::behind;
   bool is_primary = false;
-  // The member from which this copy was cloned or rewound, until a third copy confirms it; then its own name.
+  // The member from which this copy was cloned, until a third copy confirms it; then its own name.
   std::string origin;
   bool is_verified = false;                    // It has had a clean pass since it started, and is not damaged.
   std::optional<double> verified_age_s;        // Since the start of the last clean pass.

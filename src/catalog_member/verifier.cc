@@ -20,7 +20,7 @@ constexpr PassOptions kUrgentPass{.thread_count = 2};
 }  // namespace
 
 Verifier::Verifier(VerifierOptions options)
-    : options_(std::move(options)), publisher_(options_.members.at(options_.name)) {
+    : options_(std::move(options)), publisher_(options_.get_members().at(options_.name)) {
   watch_thread_ = std::jthread([this](const std::stop_token& stop) {
     do {
       watch_peers();
@@ -116,7 +116,7 @@ std::optional<PassPlan> Verifier::plan_pass() {
     if (!write_copy_origin(options_.data_directory, record)) return {};
   }
   state_.origin = record.origin;
-  PassPlan plan{options_.name,           state_.origin, options_.members,  peer_states_,
+  PassPlan plan{options_.name,           state_.origin, options_.get_members(), peer_states_,
                 ignores_absent_members_, has_primary_,  has_shared_damage_};
   // A damaged copy that cannot be replaced yet keeps its periodic passes, because a repair on the primary can heal it.
   const bool is_urgent = state_.damage.empty() && (is_pass_requested_ || !verified_at_s_ || !state_.dispute.empty() ||

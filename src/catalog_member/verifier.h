@@ -14,10 +14,10 @@ namespace fta::catalog_member {
 
 struct VerifierOptions {
   std::string name;
-  std::filesystem::path data_directory;                 // PostgreSQL's.
-  std::map<std::string, ConnectionParameters> members;  // Including this one.
-  std::function<PeerStates()> get_peer_states;          // Of the members that answer.
-  double interval_s = 0;                                // Between periodic passes.
+  std::filesystem::path data_directory;                                      // PostgreSQL's.
+  std::function<std::map<std::string, ConnectionParameters>()> get_members;  // Including this one.
+  std::function<PeerStates()> get_peer_states;                               // Of the members that answer.
+  double interval_s = 0;                                                     // Between periodic passes.
 };
 
 // Thread-safe. All state except the origin is in memory, so a restart forgets the verification.

@@ -72,6 +72,10 @@ bool is_segment_name(std::string_view name) {
 
 bool is_history_name(std::string_view name) { return name.ends_with(".history"); }
 
+std::string format_history_name(int64_t timeline) { return fmt::format("{:08X}.history", timeline); }
+
+int64_t parse_timeline(const std::string& name) { return std::stoll(name.substr(0, kTimelineLength), nullptr, 16); }
+
 std::string format_segment_name(uint64_t timeline, uint64_t lsn) {
   return fmt::format("{:08X}{:08X}{:08X}", timeline, lsn >> 32, (lsn & 0xffffffff) / kSegmentBytes);
 }
@@ -81,16 +85,10 @@ std::string format_segment_name(uint64_t timeline, uint64_t lsn) {
 Result<bool> is_incomplete_fork_segment(const std::filesystem::path& directory, const std::string& name) {
   const auto history_path = directory / (name.substr(0, kTimelineLength) + ".history");
   if (!std::filesystem::exists(history_path)) return false;
-  uint64_t parent_timeline = 0;
-  uint64_t fork_lsn = 0;
-  std::istringstream history(FTA_TRY(read_file(history_path)));
-  for (std::string line; std::getline(history, line);) {  // The last entry is this timeline's fork.
-    uint64_t timeline = 0, high = 0, low = 0;
-    char separator = 0;
-    if (!(std::istringstream(line) >> timeline >> std::hex >> high >> separator >> low)) continue;
-    parent_timeline = timeline;
-    fork_lsn = high << 32 | low;
-  }
+  const std::vector<WalPosition> forks = parse_timeline_history(FTA_TRY(read_file(history_path)));
+  if (forks.empty()) return false;
+  const uint64_t parent_timeline = forks.back().timeline;
+  const uint64_t fork_lsn = forks.back().lsn;
   const std::string parent_name = format_segment_name(parent_timeline, fork_lsn);
   if (parent_name.substr(kTimelineLength) != name.substr(kTimelineLength) ||
       !std::filesystem::exists(directory / parent_name)) {
@@ -122,6 +120,48 @@ Result<std::vector<std::string>> list_unreached_timeline_files(const std::filesy
 }
 
 }  // namespace
+
+std::vector<WalPosition> parse_timeline_history(const std::string& text) {
+  std::vector<WalPosition> forks;
+  std::istringstream history(text);
+  for (std::string line; std::getline(history, line);) {
+    int64_t timeline = 0, high = 0, low = 0;
+    char separator = 0;
+    if (std::istringstream(line) >> timeline >> std::hex >> high >> separator >> low)
+      forks.push_back({timeline, high << 32 | low});
+  }
+  return forks;
+}
+
+int64_t find_newest_timeline(const std::filesystem::path& wal_directory) {
+  const auto names = list_names(wal_directory, is_history_name);
+  return names.empty() ? 1 : parse_timeline(*names.begin());
+}
+
+Status remove_timelines_after(const std::filesystem::path& wal_directory, int64_t timeline) {
+  for (const auto is_selected : {is_segment_name, is_history_name}) {
+    for (const std::string& name : list_names(wal_directory, is_selected)) {
+      if (parse_timeline(name) > timeline) FTA_TRY(remove_file(wal_directory / name));
+    }
+  }
+  return {};
+}
+
+Status create_timeline_histories(const std::filesystem::path& wal_directory, int64_t timeline, int64_t next_timeline) {
+  std::vector<WalPosition> forks;
+  if (timeline > 1) forks = parse_timeline_history(FTA_TRY(read_file(wal_directory / format_history_name(timeline))));
+  std::string text;
+  for (const WalPosition& fork : forks) {
+    const std::filesystem::path path = wal_directory / format_history_name(fork.timeline);
+    if (fork.timeline > 1 && !std::filesystem::exists(path)) FTA_TRY(replace_file(path, text));
+    text += fmt::format("{}\t{:X}/{:X}\tpromotion\n", fork.timeline, fork.lsn >> 32, fork.lsn & 0xffffffff);
+  }
+  // The other timelines are no ancestors, and get an empty file. The promotion syncs the directory.
+  for (int64_t skipped = 2; skipped < next_timeline; ++skipped) {
+    FTA_TRY(File::open(wal_directory / format_history_name(skipped), O_RDONLY | O_CREAT));
+  }
+  return {};
+}
 
 Status remove_unreached_timelines(const std::filesystem::path& wal_directory) {
   const std::vector<std::string> names = FTA_TRY(list_unreached_timeline_files(wal_directory));

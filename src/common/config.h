@@ -43,17 +43,14 @@ struct CatalogSettings {
 struct CatalogMemberSettings {
   int64_t catalog_shared_buffers_bytes = int64_t{512} << 20;
   int64_t catalog_max_wal_bytes = int64_t{2} << 30;
-  int catalog_leader_ttl_s = 5;
+  double catalog_election_timeout_s = 0.6;      // The silence of a primary after which another is elected.
   double catalog_verify_interval_s = 300;       // Between the periodic passes of a member.
   std::vector<std::string> catalog_parameters;  // NAME=VALUE lines for postgresql.conf.
   std::string catalog_user = "postgres";        // Runs a catalog member that root starts.
   std::string postgresql_bin_directory = "/usr/lib/postgresql/15/bin";
-  std::string python_program = "/usr/bin/python3";  // Must find the module `patroni`, by PYTHONPATH if need be.
-  std::string etcd_program = "etcd";
   double start_timeout_s = 120;  // For `fta cluster up`.
-  FTA_FIELDS(CatalogMemberSettings, catalog_shared_buffers_bytes, catalog_max_wal_bytes, catalog_leader_ttl_s,
-             catalog_verify_interval_s, catalog_parameters, catalog_user, postgresql_bin_directory, python_program,
-             etcd_program, start_timeout_s)
+  FTA_FIELDS(CatalogMemberSettings, catalog_shared_buffers_bytes, catalog_max_wal_bytes, catalog_election_timeout_s,
+             catalog_verify_interval_s, catalog_parameters, catalog_user, postgresql_bin_directory, start_timeout_s)
 };
 
 struct HttpSettings {
@@ -162,14 +159,7 @@ struct NodeConfig {
 };
 
 // A catalog member listens on NodeConfig::port plus each of these.
-enum MemberPortOffset {
-  kPostgresqlPort,
-  kPatroniPort,
-  kEtcdClientPort,
-  kEtcdPeerPort,
-  kSupervisorPort,
-  kMemberPortCount
-};
+enum MemberPortOffset { kPostgresqlPort, kCatalogServerPort, kSupervisorPort = 4, kMemberPortCount };
 
 struct ClusterConfig {
   std::string cluster_id;         // 32 hexadecimal digits.

@@ -82,6 +82,9 @@ Result<double> parse_quantity(std::string_view key, std::string_view text) {
 }
 
 Status assign_setting(Settings& settings, std::string_view key, const json::value& value) {
+  // The cluster directories and inventories of release 0.1.0 contain these.
+  constexpr std::array kObsoleteKeys = {"catalog_leader_ttl_s", "python_program", "etcd_program"};
+  if (std::ranges::count(kObsoleteKeys, key) > 0) return {};
   Status status = make_error(ErrorCode::invalid_argument, "unknown key \"{}\"", key);
   visit_settings(settings, [&](const char* name, auto& field) {
     if (name != key) return;
@@ -114,7 +117,7 @@ Status validate_settings(const Settings& settings) {
                                                   {"idle_timeout_s", 0.01},
                                                   {"heartbeat_interval_s", 0.01},
                                                   {"lease_timeout_s", 2 * settings.heartbeat_interval_s},
-                                                  {"catalog_leader_ttl_s", 5},
+                                                  {"catalog_election_timeout_s", 0.3},
                                                   {"catalog_shared_buffers_bytes", 16 << 20},
                                                   {"catalog_max_wal_bytes", 64 << 20},
                                                   {"stall_timeout_s", 2}};

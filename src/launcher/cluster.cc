@@ -29,7 +29,8 @@ Status signal_node(const std::filesystem::path& directory, const std::string& na
 
 // Returns "" if the catalog does not answer.
 std::string find_scheduler_leader(const ClusterConfig& config) {
-  const auto list = catalog::Catalog(config).call(catalog::ListNodes{}, kCatalogTimeoutS).value_or(catalog::NodeList());
+  const auto list =
+      catalog::Catalog(config).call(catalog::ListNodes{}, kCatalogTimeoutS).value_or(catalog::ListNodes::Response());
   for (const catalog::NodeInfo& node : list.nodes) {
     if (node.incarnation == list.leader_incarnation) return node.name;
   }
@@ -40,7 +41,7 @@ std::string describe_member(const std::string& name, const std::map<std::string,
   const catalog_member::MemberState& state = states.at(name);
   if (std::string finding = describe_finding(state.verification); !finding.empty()) return finding;
   if (!state.message.empty()) return state.message;
-  if (state.is_primary) return state.is_protected ? "primary" : "primary, choosing a synchronous standby";
+  if (state.is_primary) return "primary";
   if (!state.is_current) return "catching up";
   return catalog_member::has_finished_verification(name, states) ? "standby" : "verifying";
 }
@@ -114,27 +115,6 @@ Status start_node(const std::filesystem::path& directory, const std::string& nam
         PortReservation::try_reserve(host.get_config().nodes.front().port, count_ports(host.get_config()));
     return host.start_node(node, ports ? ports->get_descriptors() : std::vector<int>());
   });
-}
-
-Status force_promotion(const std::filesystem::path& directory, const std::string& name) {
-  const ClusterConfig config = FTA_TRY(read_cluster_config(directory));
-  const catalog_member::Members members(config, FTA_TRY(auth::read_secrets(config.secrets_directory)));
-  const NodeConfig* node = members.find_node(name);
-  if (node == nullptr) return make_error(ErrorCode::not_found, "no catalog member is named \"{}\"", name);
-  FTA_TRY(members.call<catalog_member::MemberState>(*node, "/force"));
-  return {};
-}
-
-Status trust_member(const std::filesystem::path& directory, const std::string& name) {
-  const ClusterConfig config = FTA_TRY(read_cluster_config(directory));
-  const catalog_member::Members members(config, FTA_TRY(auth::read_secrets(config.secrets_directory)));
-  const NodeConfig* node = members.find_node(name);
-  if (node == nullptr) return make_error(ErrorCode::not_found, "no catalog member is named \"{}\"", name);
-  if (FTA_TRY(members.call<catalog_member::MemberState>(*node, "/state")).verification.origin.empty()) {
-    return make_error(ErrorCode::invalid_argument, "catalog member {} has no open copy of the catalog", name);
-  }
-  if (members.call_all<catalog_member::MemberState>("/trust", to_json(name)).contains(name)) return {};
-  return make_error(ErrorCode::unavailable, "catalog member {} does not answer", name);
 }
 
 }  // namespace fta::launcher

@@ -20,6 +20,7 @@ struct UpOptions {
   // Waits for every node, including the standbys and backup nodes. Otherwise a host of an inventory is up once its
   // processes run.
   bool waits_for_other_hosts = false;
+  bool updates_members = false;  // Changes the voting catalog members to the configured ones, and waits for that.
   bool is_catalog_only = false;  // Starts no ftad. A later call without it starts the other nodes.
 };
 
@@ -30,7 +31,7 @@ struct NodeStatus {
   std::string data_directory;
   bool is_leader = false;  // The catalog primary, or the scheduler leader.
   bool is_paused = false;
-  std::string url;  // Of ftad, or of a catalog member's Patroni.
+  std::string url;  // Of ftad, or of a catalog member's supervisor.
   std::string log_path;
   std::string detail;  // What a catalog member is doing or waiting for, or the alarm of a node without its disk.
   std::optional<int> sql_port;           // Of a catalog member.
@@ -73,12 +74,6 @@ Status resume_node(const std::filesystem::path& directory, const std::string& na
 
 // Accepts the directory that is now at the path of the library or node `name` as its disk; see docs/disks.md.
 Status replace_disk(const std::filesystem::path& directory, const std::string& name);
-
-// Lets a catalog member lead although members that may hold newer commits are absent.
-Status force_promotion(const std::filesystem::path& directory, const std::string& name);
-
-// Declares the copy of catalog member `name` correct. The members that are known to differ from it are cloned again.
-Status trust_member(const std::filesystem::path& directory, const std::string& name);
 
 // Gives the empty, stopped member `name` the newest base backup and all WAL from `backup_directory`.
 Status restore_catalog(const std::filesystem::path& directory, const std::string& name,

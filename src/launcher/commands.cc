@@ -8,6 +8,7 @@
 #include "common/json.h"
 #include "launcher/cluster.h"
 #include "launcher/halt.h"
+#include "launcher/member_commands.h"
 
 namespace fta::launcher {
 namespace {
@@ -51,6 +52,10 @@ void add_up_options(CLI::App& command, Arguments& arguments) {
   CLI::Option* host = command.add_option("--host", arguments.host_name, "The inventory's name of this machine");
   inventory->needs(host->needs(inventory));
   command.add_flag("--wait", arguments.waits_for_other_hosts, "Wait until every node of every machine is ready");
+  command
+      .add_flag("--update-members", arguments.updates_members,
+                "Change the running catalog's members to those of the inventory")
+      ->needs(inventory);
   command.add_option("--config", arguments.config_file, "TOML file of settings");
   command.add_option("--set", arguments.assignments, "Override a setting")->type_name("KEY=VALUE");
   command.add_flag("--catalog-only", arguments.is_catalog_only, "Start only the catalog members");
@@ -89,6 +94,7 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
            {"start", "Start a node that is down", start_node},
            {"pause", "Send SIGSTOP to all processes of a node", pause_node},
            {"resume", "Resume a paused node", resume_node},
+           {"switchover", "Make a catalog member the primary", switch_primary},
            {"trust-member", "Declare a catalog member's copy correct; the members that differ from it are cloned again",
             trust_member},
            {"force-promotion", "Let a catalog member lead without the absent members; can lose acknowledged writes",

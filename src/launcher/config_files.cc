@@ -105,7 +105,7 @@ Status read_toml_file(const std::filesystem::path& path, Target& target) {
   }
 }
 
-// Names become parts of file names, etcd's member list and PostgreSQL's slot names.
+// Names become parts of file names and PostgreSQL's slot names.
 Status check_name(std::string_view kind, const std::string& name) {
   if (!name.empty() && name.size() <= kMaxNameLength && std::isalnum(static_cast<unsigned char>(name[0])) != 0 &&
       name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == std::string::npos) {

@@ -52,7 +52,7 @@ Result<Host> Host::create(const std::filesystem::path& directory, const ClusterC
     if (node.role == Role::buffer) status.endpoints.push_back(get_node_url(config, node));
     if (std::count(node_names.begin(), node_names.end(), node.name) == 0) continue;
     local_library_names.push_back(node.library);
-    const int port = node.port + (node.role == Role::catalog ? kPatroniPort : 0);
+    const int port = node.port + (node.role == Role::catalog ? kSupervisorPort : 0);
     status.nodes.push_back(
         {.name = node.name,
          .role = node.role,

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include <boost/algorithm/string.hpp>
+#include <cmath>
 
 #include "catalog_member/members.h"
 #include "catalog_member/postgresql.h"
@@ -78,10 +79,7 @@ Status check_catalog_programs(const HostPlan& plan) {
   const Settings& settings = plan.config.settings;
   for (const NodeConfig& node : select_nodes(plan.config.nodes, Role::catalog)) {
     if (std::count(plan.node_names.begin(), plan.node_names.end(), node.name) == 0) continue;
-    for (const std::string& program : {settings.postgresql_bin_directory + "/postgres", settings.python_program,
-                                       settings.etcd_program, std::string("curl")}) {
-      FTA_TRY(find_program(program));
-    }
+    FTA_TRY(find_program(settings.postgresql_bin_directory + "/postgres"));
   }
   return {};
 }
@@ -127,6 +125,7 @@ class Startup {
     FTA_TRY(host_.kill_orphan_processes());
     for (const NodeStatus& node : host_.get_status().nodes) FTA_TRY(host_.clear_disk_alarm(node.name));
     FTA_TRY(start_nodes(true));
+    if (options.updates_members) FTA_TRY(wait_for(INFINITY, [&] { return update_members(); }));
     const bool waits = options.inventory_file.empty() || options.waits_for_other_hosts;
     if (waits) FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_catalog(false); }));
     if (!options.is_catalog_only) FTA_TRY(start_nodes(false));
@@ -210,6 +209,19 @@ class Startup {
                         state == states.end() ? "does not answer" : "has not caught up or is not verified");
     }
     return {};
+  }
+
+  // The primary changes one member at a time, after each new one has been cloned, which can take hours.
+  Status update_members() const {
+    std::vector<std::string> names;
+    for (const NodeConfig& node : members_.get_nodes()) names.push_back(node.name);
+    std::ranges::sort(names);
+    if (names.size() < 3)
+      return make_error(ErrorCode::invalid_argument, "--update-members needs at least three members");
+    for (const auto& [name, state] : members_.call_all<catalog_member::MemberState>("/members", to_json(names))) {
+      if (state.is_primary && state.member_names == names) return {};
+    }
+    return make_error(ErrorCode::unavailable, "the catalog still has other members");
   }
 
   Status check_backup_nodes() const {

@@ -8,7 +8,7 @@
 namespace fta::launcher {
 namespace {
 
-constexpr int kMaxLocalNodeCount = 2000;
+constexpr int kMaxLocalNodeCount = 2500;
 
 int get_even_share(int total, int part_count, int index) { return (total + part_count - 1 - index) / part_count; }
 
@@ -20,7 +20,7 @@ Status check_range(std::string_view key, int value, int minimum, int maximum, st
 
 Status check_counts(const Settings& settings) {
   constexpr int kUnlimited = std::numeric_limits<int>::max();
-  FTA_TRY(check_range("catalog_members", settings.catalog_members, 1, 3, "one primary and up to two standbys"));
+  FTA_TRY(check_range("catalog_members", settings.catalog_members, 1, 5, "one primary and up to four standbys"));
   FTA_TRY(check_range("backup_nodes", settings.backup_nodes, 0, 3, "each streams the whole WAL"));
   FTA_TRY(check_range("buffer_nodes", settings.buffer_nodes, 2, kUnlimited, "each write needs two replicas"));
   FTA_TRY(check_range("schedulers", settings.schedulers, 1, kUnlimited, "a scheduler assigns the mounts"));

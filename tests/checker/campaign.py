@@ -40,8 +40,7 @@ def run_in_subprocess(kind: str, seed: int, options: argparse.Namespace, is_isol
         "faults": {}, "outcomes": {}, "violations": [["checker_error", process.stderr[-1500:]]]}
     if result["violations"] or options.keep:
         (directory / "result.json").write_text(json.dumps(result, indent=1))
-        for path in [*directory.glob("catalog-*/catalog-*/etcd"), *directory.glob("*/*.old"),
-                     *directory.glob("*/*.first")]:
+        for path in [*directory.glob("*/*.old"), *directory.glob("*/*.first")]:
             shutil.rmtree(path)
     else:
         shutil.rmtree(directory)

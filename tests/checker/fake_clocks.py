@@ -1,6 +1,6 @@
-"""Runs ftad, Patroni and PostgreSQL under libfaketime, with the offset in the file `clock-offset` of their host.
+"""Runs ftad and PostgreSQL under libfaketime, with the offset in the file `clock-offset` of their host.
 
-Each starts through a wrapper. Patroni and PostgreSQL inherit no environment. A launcher with the library preloaded
+Each starts through a wrapper. PostgreSQL inherits no environment. A launcher with the library preloaded
 would remove, when it exits, the shared memory that a starting ftad is about to open.
 """
 
@@ -20,7 +20,6 @@ def install_fake_clocks(directory: pathlib.Path, fta_bin_directory: pathlib.Path
     for program in (fta_bin_directory / "fta", POSTGRESQL_BIN_DIRECTORY / "pg_ctl"):
         shutil.copy(program, directory)
     for program, host_directory in [(fta_bin_directory / "ftad", "${2%/*}"),
-                                    (pathlib.Path("/usr/bin/python3"), "${1%/*/bin/*}"),
                                     (POSTGRESQL_BIN_DIRECTORY / "postgres", "${2%/*/postgresql}")]:
         (directory / program.name).write_text(
             f'#!/bin/sh\necho $$ >> "{directory}/pids"\nexec env LD_PRELOAD={FAKETIME_LIBRARIES[0]} '
@@ -30,7 +29,7 @@ def install_fake_clocks(directory: pathlib.Path, fta_bin_directory: pathlib.Path
     for program in POSTGRESQL_BIN_DIRECTORY.iterdir():
         if not (directory / program.name).exists():
             (directory / program.name).symlink_to(program)
-    return f'python_program = "{directory}/python3"\npostgresql_bin_directory = "{directory}"\n'
+    return f'postgresql_bin_directory = "{directory}"\n'
 
 
 def remove_shared_memory(directory: pathlib.Path) -> None:

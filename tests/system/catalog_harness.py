@@ -7,7 +7,6 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
 import threading
 import time
 
@@ -18,7 +17,7 @@ import harness
 from harness import wait_until
 
 MEMBERS = ["catalog-0", "catalog-1", "catalog-2"]
-OBSERVATION_S = 10  # Twice the leader key's lifetime.
+OBSERVATION_S = 10  # Twice the longest timeout of the election.
 
 
 class Catalog(harness.Cluster):
@@ -31,30 +30,22 @@ class Catalog(harness.Cluster):
 
     def wait_until_redundant(self):
         def is_redundant():
-            return sorted(node["detail"] for node in self.get_nodes("catalog", True)) == ["primary"] + ["standby"] * 2
-        wait_until(is_redundant, 120, "one primary and two caught-up standbys")
+            details = sorted(node["detail"] for node in self.get_nodes("catalog", True))
+            return details == ["primary"] + ["standby"] * (len(details) - 1)
+        wait_until(is_redundant, 120, "one primary and caught-up standbys")
 
     def get_roles(self):
-        """Returns the names of the primary, the synchronous standby and the other standby."""
+        """Returns the name of the primary, and then those of the standbys."""
         primary = self.wait_for_leader("catalog")
-        synchronous = self.query_catalog("SHOW synchronous_standby_names")[0][0].strip('"')
-        return primary, synchronous, next(name for name in MEMBERS if name not in (primary, synchronous))
-
-    def make_synchronous_standby(self, name):
-        """Restarts the other standby, and returns its name."""
-        self.wait_until_redundant()
-        other, = set(MEMBERS) - {name, self.wait_for_leader("catalog")}
-        self.kill(other)
-        wait_until(lambda: self.query_catalog("SHOW synchronous_standby_names") == [(f'"{name}"',)])
-        self.start(other)
-        self.wait_until_redundant()
-        return other
+        return primary, *(name for name in self.get_node_names("catalog") if name != primary)
 
     def make_primary(self, name):
-        self.make_synchronous_standby(name)
-        self.kill(primary := self.wait_for_leader("catalog"))
-        assert self.wait_for_leader("catalog", excluded_name=primary) == name
-        self.start(primary)
+        self.wait_until_redundant()
+        self.run_fta("cluster", "switchover", name)
+        assert self.wait_for_leader("catalog") == name
+
+    def get_timeline(self):
+        return int(self.query_catalog("SELECT pg_walfile_name(pg_current_wal_lsn())")[0][0][:8], 16)
 
     def query_as_superuser(self, sql, name=None):
         password = json.loads((self.directory / "secrets/secrets.json").read_text())["superuser_password"]
@@ -101,7 +92,7 @@ class Catalog(harness.Cluster):
             with contextlib.suppress(psycopg2.OperationalError, psycopg2.errors.UndefinedTable):  # It still replays.
                 return self.acknowledged_ids <= self.read_ids(name)
         self.check_rows(may_demote)
-        for name in MEMBERS:
+        for name in self.get_node_names("catalog"):
             wait_until(lambda: has_all_rows(name), 120, f"all rows on {name}")
         self.wait_until_redundant()
 
@@ -113,8 +104,8 @@ class Catalog(harness.Cluster):
             time.sleep(0.05)
 
     def kill_all(self):
-        self.pause(*MEMBERS)
-        self.kill(*MEMBERS)
+        self.pause(*self.get_node_names("catalog"))
+        self.kill(*self.get_node_names("catalog"))
 
     def copy_disk(self, name):
         """Takes the equivalent of a disk snapshot."""
@@ -193,16 +184,3 @@ def pause_replication(cluster):
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-
-
-def run_with_patroni_etcd_client(catalog, source):
-    """Runs `source` after a member's Patroni launcher. connect(scope, name) returns Patroni's client for its etcd."""
-    prelude = """
-import json, runpy, sys
-from patroni.dcs.etcd3 import Etcd3
-runpy.run_path(sys.argv[1] + "/bin/patroni")
-def connect(scope, name):
-    options = json.load(open(sys.argv[1] + "/patroni.yml"))["etcd3"]
-    return Etcd3({**options, "scope": scope, "name": name, "ttl": 60, "loop_wait": 1, "retry_timeout": 10})
-"""
-    subprocess.run([sys.executable, "-c", prelude + source, catalog.get_data_directory(MEMBERS[0])], check=True)

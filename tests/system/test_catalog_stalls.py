@@ -5,15 +5,13 @@ import itertools
 import os
 import random
 import signal
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg2
 import pytest
 
-from catalog_harness import (MEMBERS, OBSERVATION_S, list_pids, pause_replication, run_with_patroni_etcd_client,
-                             signal_processes, start_catalog)
+from catalog_harness import MEMBERS, OBSERVATION_S, list_pids, pause_replication, signal_processes
 from harness import wait_until
 
 
@@ -47,12 +45,12 @@ def test_member_that_cannot_start_blocks_the_election_if_only_it_has_a_commit(ca
     catalog.age_disks("old")
     catalog.kill(catalog.get_roles()[2])
     catalog.insert_rows(1)
-    primary, synchronous, _ = catalog.get_roles()
+    primary, standby, _ = catalog.get_roles()
     catalog.kill_all()
     catalog.replace_disk(primary, "old")
-    repair_control_file = corrupt_control_file(catalog, synchronous)
+    repair_control_file = corrupt_control_file(catalog, standby)
     catalog.start(*MEMBERS)
-    wait_until(lambda: any(f"{synchronous} has more WAL" in node["detail"]
+    wait_until(lambda: any(f"{standby} has more WAL" in node["detail"]
                            for node in catalog.get_nodes("catalog", True)))
     catalog.check_no_primary()
     repair_control_file()
@@ -62,7 +60,7 @@ def test_member_that_cannot_start_blocks_the_election_if_only_it_has_a_commit(ca
 @pytest.mark.parametrize("lost_file", ["pg_xact", "table"])
 def test_member_that_has_lost_a_file_is_rebuilt_before_it_leads(catalog, lost_file):
     """WAL replay would create the file again, filled with zeros, and report no error."""
-    primary, _, name = catalog.get_roles()
+    name = catalog.get_roles()[2]
     catalog.query_catalog("ALTER TABLE public.probe SET (autovacuum_enabled = off)")
     catalog.query_as_superuser("VACUUM FREEZE")  # The server can then open without pg_xact.
     catalog.insert_rows(300)  # More than a page. Nothing reads them, so only pg_xact records their commits.
@@ -74,9 +72,7 @@ def test_member_that_has_lost_a_file_is_rebuilt_before_it_leads(catalog, lost_fi
     data_directory = catalog.get_data_directory(name) / "postgresql"
     (data_directory / (table_path if lost_file == "table" else "pg_xact/0000")).unlink()
     catalog.start(name)
-    catalog.make_synchronous_standby(name)
-    catalog.kill(primary)
-    assert catalog.wait_for_leader("catalog", excluded_name=primary) == name
+    catalog.make_primary(name)
     catalog.check_rows()
 
 
@@ -89,18 +85,20 @@ def test_clone_whose_source_goes_silent_is_repeated_from_the_next_primary(catalo
     catalog.check_recovery()
 
 
-def test_last_primary_leads_again_with_one_member_down_and_one_not_caught_up(catalog):
-    primary, synchronous, other = catalog.get_roles()
+def test_primary_waits_for_a_clone_while_the_other_standby_is_down(catalog):
+    primary, standby, other = catalog.get_roles()
+    timeline = catalog.get_timeline()
     start_blocked_clone(catalog, other, primary)
-    catalog.kill(synchronous)
-    signal_processes(catalog, [primary], "bin/patroni", signal.SIGKILL)
-    wait_until(lambda: "Patroni has exited" in catalog.read_log(primary))
+    catalog.kill(standby)
+    time.sleep(OBSERVATION_S)
+    catalog.resume(primary)
     catalog.check_rows()
-    catalog.start(synchronous)
+    assert catalog.get_timeline() == timeline
+    catalog.start(standby)
     catalog.check_recovery()
 
 
-@pytest.mark.parametrize("title", ["bin/patroni", "fta: startup", "postgres -D"])
+@pytest.mark.parametrize("title", ["checkpointer", "fta: startup", "postgres -D"])
 def test_failover_completes_although_a_process_of_each_standby_hangs(catalog, title):
     primary, *standbys = catalog.get_roles()
     signal_processes(catalog, standbys, title, signal.SIGSTOP)
@@ -111,10 +109,12 @@ def test_failover_completes_although_a_process_of_each_standby_hangs(catalog, ti
     catalog.check_recovery()
 
 
-def test_deposed_primary_whose_patroni_hangs_is_restarted_although_it_writes(catalog):
+def test_deposed_primary_whose_supervisor_hung_is_restarted_although_it_writes(catalog):
     primary = catalog.wait_for_leader("catalog")
     connection = catalog.connect_to_catalog()
-    signal_processes(catalog, [primary], "bin/patroni", signal.SIGSTOP)
+    signal_processes(catalog, [primary], "run-catalog-member", signal.SIGSTOP)
+    catalog.wait_for_leader("catalog", excluded_name=primary)
+    catalog.resume(primary)
 
     def is_disconnected():
         with contextlib.suppress(psycopg2.OperationalError):
@@ -124,9 +124,9 @@ def test_deposed_primary_whose_patroni_hangs_is_restarted_although_it_writes(cat
     catalog.check_recovery()
 
 
-# The log line of Patroni, PostgreSQL or the supervisor with which each step of a recovery begins.
-RECOVERY_STEPS = ["Demoting self", "database system was interrupted", "running pg_rewind", "trying to bootstrap",
-                  "starting backup recovery", "fetching timeline history", "approved the promotion",
+# The log line of PostgreSQL or the supervisor with which each step of a recovery begins.
+RECOVERY_STEPS = ["this member is candidate", "database system was interrupted", "rewinding to", "cloning",
+                  "starting backup recovery", "fetching timeline history", "promoting from",
                   "selected new timeline"]
 
 
@@ -152,7 +152,7 @@ def test_sigkill_in_each_step_of_a_recovery_loses_no_commit(catalog):
             former_primary = catalog.wait_for_leader("catalog")
             with ThreadPoolExecutor() as executor:
                 arrival = executor.submit(wait_for_step, catalog, step, log_lengths)
-                if step == "trying to bootstrap":
+                if step == "cloning":
                     catalog.kill(former_primary)
                     catalog.replace_disk(former_primary, "empty")
                     catalog.start(former_primary)
@@ -176,26 +176,6 @@ def test_sigkill_in_each_step_of_a_recovery_loses_no_commit(catalog):
     catalog.check_recovery(may_demote=True)
 
 
-def test_backward_clock_step_causes_no_failover(make_cluster):
-    offset_path = (directory := make_cluster().directory) / "clock-offset"
-    offset_path.write_text("0")
-    (python_path := directory / "python").write_text(f"""#!{sys.executable}
-import pathlib, runpy, sys, time
-get_real_time = time.time
-time.time = lambda: get_real_time() + int(pathlib.Path("{offset_path}").read_text() or 0)
-del sys.argv[0]
-runpy.run_path(sys.argv[0], run_name="__main__")
-""")
-    for path in (directory, python_path):
-        path.chmod(0o755)
-    catalog = start_catalog(make_cluster().directory, python_program=python_path)
-    connection = catalog.connect_to_catalog()
-    offset_path.write_text("-3600")
-    time.sleep(OBSERVATION_S)
-    connection.cursor().execute("INSERT INTO public.probe VALUES (-1)")
-    assert not connection.notices
-
-
 @pytest.mark.settings(catalog_parameters="client_min_messages=error")
 def test_cancelled_commit_is_not_acknowledged(cluster):
     """PostgreSQL reports success for it, with only a warning."""
@@ -211,21 +191,6 @@ def test_cancelled_commit_is_not_acknowledged(cluster):
     assert response.result().ok
 
 
-def test_members_join_an_etcd_cluster_that_has_compacted_its_log(catalog):
-    """After 16,000 entries, a new member receives a snapshot instead of the log."""
-    run_with_patroni_etcd_client(catalog, """
-from concurrent.futures import ThreadPoolExecutor
-def write_keys(client):
-    for _ in range(500):
-        client.put("/test/key", "value")
-list(ThreadPoolExecutor(32).map(write_keys, [connect("test", "writer")._client for _ in range(32)]))
-""")
-    for name in reversed(catalog.get_roles()):
-        catalog.kill(name)
-        catalog.start(name)
-        catalog.check_recovery()
-
-
 def test_former_primary_waits_for_a_standby_although_its_checkpointer_is_busy(catalog):
     """Commits wait only if the checkpointer has seen a non-empty synchronous_standby_names."""
     candidate = catalog.wait_for_leader("catalog")
@@ -233,18 +198,20 @@ def test_former_primary_waits_for_a_standby_although_its_checkpointer_is_busy(ca
     primary = catalog.wait_for_leader("catalog", excluded_name=candidate)
     catalog.resume(candidate)
     catalog.check_recovery()
-    third = catalog.make_synchronous_standby(candidate)
-    catalog.check_recovery()
+    third, = set(MEMBERS) - {primary, candidate}
 
     checkpointer_pid, = signal_processes(catalog, [candidate], "checkpointer", signal.SIGSTOP)
-    startup_pid, = signal_processes(catalog, [third], "fta: startup", signal.SIGSTOP)  # It cannot follow the candidate.
+    # It can vote, but cannot start a WAL receiver to follow the candidate.
+    postmaster_pid, = signal_processes(catalog, [third], "postgres -D", signal.SIGSTOP)
+    signal_processes(catalog, [third], "walreceiver", signal.SIGTERM)
+    catalog.insert_rows(1, primary)
     catalog.kill(primary)
     wait_until(lambda: catalog.query_catalog("SELECT NOT pg_is_in_recovery()", name=candidate)[0][0])
     with ThreadPoolExecutor() as executor:
         insert = executor.submit(catalog.try_insert, candidate)
         time.sleep(2)
         is_answered = insert.done()
-        for pid in (checkpointer_pid, startup_pid):
+        for pid in (checkpointer_pid, postmaster_pid):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
     assert not is_answered and insert.result()

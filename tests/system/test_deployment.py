@@ -11,7 +11,6 @@ import time
 import jwt
 import psycopg2
 import pytest
-import requests
 from cryptography.hazmat.primitives.asymmetric import rsa
 
 import harness
@@ -81,14 +80,9 @@ def check_clients(deployment):
 def check_credentials_are_required(deployment):
     for method, port, path in [("GET", 7405, "/data/file"), ("POST", 7405, "/api/internal/audit"),
                                ("POST", 7407, "/api/internal/audit"), ("GET", 7406, "/metrics"),
-                               ("POST", 7401, "/reload"), ("POST", 7404, "/state")]:
+                               ("POST", 7404, "/election"), ("POST", 7404, "/state")]:
         endpoint = f"https://{deployment.addresses[0]}:{port}"
         assert deployment.request(method, path, endpoint=endpoint, token="").status_code == 401, (port, path)
-    response = deployment.request("POST", "/v3/kv/range", endpoint=f"https://{deployment.addresses[0]}:7402", token="",
-                                  json={"key": "Lw=="})
-    assert not response.ok and "user name is empty" in response.text
-    with pytest.raises(requests.ConnectionError):  # etcd's peer port needs a client certificate.
-        deployment.request("GET", "/members", endpoint=f"https://{deployment.addresses[0]}:7403", token="")
     with pytest.raises(psycopg2.OperationalError, match="no password supplied"):
         psycopg2.connect(host=deployment.addresses[0], port=7400, user="fta", sslmode="verify-full",
                          sslrootcert=deployment.ca_file)

@@ -1,7 +1,6 @@
 """`fta cluster`: local clusters, inventories, and their failures."""
 
 import contextlib
-import json
 import os
 import pathlib
 import pwd
@@ -67,14 +66,9 @@ def test_catalog_services_require_their_passwords(cluster):
     port = cluster.config["cluster"]["nodes"][0]["port"]
     with pytest.raises(psycopg2.OperationalError, match="password authentication failed"):
         psycopg2.connect(host="127.0.0.1", port=port, user="postgres", password="wrong")
-    for offset, path, status in [(1, "/reload", 401), (2, "/v3/kv/range", 400), (4, "/force", 401)]:
-        response = cluster.request("POST", path, f"http://127.0.0.1:{port + offset}", token="", json={"key": "YQ=="})
-        assert response.status_code == status, response.text
-    patroni_url = f"http://127.0.0.1:{port + 1}"
-    assert cluster.get("/cluster", endpoint=patroni_url, token="").status_code == 401
-    (secrets_path,) = cluster.directory.rglob("secrets.json")
-    credentials = ("patroni", json.loads(secrets_path.read_text())["patroni_password"])
-    assert len(cluster.get("/cluster", endpoint=patroni_url, token="", auth=credentials).json()["members"]) == 3
+    for path in ("/force", "/election", "/switchover", "/members"):
+        response = cluster.request("POST", path, f"http://127.0.0.1:{port + 4}", token="", json={})
+        assert response.status_code == 401, response.text
 
 
 def test_signals_reach_every_process_of_a_catalog_member(cluster):
@@ -82,7 +76,7 @@ def test_signals_reach_every_process_of_a_catalog_member(cluster):
     supervisor = psutil.Process(cluster.get_node("catalog-1")["pid"])
     processes = list_live_processes([supervisor, *supervisor.children(recursive=True)])
     commands = "\n".join(" ".join(process.cmdline()) for process in processes)
-    assert all(title in commands for title in ("bin/etcd", "bin/patroni", "postgres -D", "checkpointer", "startup"))
+    assert all(title in commands for title in ("postgres -D", "checkpointer", "startup"))
     assert {process.status() for process in processes} == {psutil.STATUS_STOPPED}
     assert cluster.get_node("catalog-1", True)["is_paused"]
     cluster.resume("catalog-1")
@@ -132,7 +126,7 @@ def test_every_setting_is_documented(make_cluster):
     ('\n\nmount_s = "3 weeks"', "line 3: invalid value"),
     ("drives = ", "line 1"),
     ("tape_copies = 3", "each of the tape_copies needs its own library"),
-    ('etcd_program = "/missing/etcd"', "/missing/etcd is missing"),
+    ('postgresql_bin_directory = "/missing"', "/missing/postgres is missing"),
 ])
 def test_invalid_configuration_is_refused_before_anything_starts(tmp_path, text, message):
     (tmp_path / "settings.toml").write_text(text)

@@ -65,7 +65,7 @@ BEGIN
     FROM pools LEFT JOIN totals USING (pool_id));
 END $$;
 
-CREATE FUNCTION get_alarms(member_names text[] DEFAULT '{}') RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION get_alarms() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_agg(alarm ORDER BY source, message) FROM (
     SELECT name source, message FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
@@ -75,9 +75,10 @@ BEGIN
     UNION ALL SELECT * FROM member_alarms
     UNION ALL SELECT name, 'the node is down' FROM node_reports WHERE NOT (is_alive OR is_drained OR is_removed)
     UNION ALL SELECT 'cluster', format('%s of %s catalog members replicate; see `fta cluster status` on their machines',
-                                       count(DISTINCT application_name) + 1, cardinality(member_names))
-    FROM pg_stat_replication WHERE application_name = ANY (member_names)
-    HAVING count(DISTINCT application_name) + 1 < cardinality(member_names)
+                                       count(*) FILTER (WHERE is_streaming) + 1, count(*) + 1)
+    FROM regexp_matches(current_setting('synchronous_standby_names'), '"([^"]+)"', 'g') standby,
+         LATERAL (SELECT standby[1] IN (SELECT application_name FROM pg_stat_replication) is_streaming) replication
+    HAVING NOT bool_and(is_streaming)
     UNION ALL SELECT 'cluster', 'no scheduler is leading, so no tape is mounted and nothing is purged'
     FROM scheduler_state WHERE get_time() - ticked_at_s > 10) alarm);
 END $$;
@@ -88,7 +89,7 @@ DECLARE
 BEGIN
   RETURN jsonb_build_object(
     'now_s', get_time(), 'counters', counters, 'buffer', get_buffer_status(), 'tape', get_tape_status(counters),
-    'alarms', get_alarms(to_text_array(request->'catalog_member_names')),
+    'alarms', get_alarms(),
     'backups', get_backup_status(),
     'queues', (
       SELECT jsonb_build_object(

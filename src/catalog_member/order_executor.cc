@@ -1,0 +1,358 @@
+#include "catalog_member/order_executor.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <cmath>
+
+#include "catalog_member/copy_origin.h"
+#include "catalog_member/upstream.h"
+#include "catalog_member/wal_directory.h"
+#include "common/clock.h"
+
+namespace fta::catalog_member {
+namespace {
+
+constexpr double kUrgentIntervalS = 0.002;  // Between the polls of a fence or a promotion.
+constexpr double kStartIntervalS = 0.03;
+constexpr double kMonitorIntervalS = 0.1;
+constexpr double kRetryDelayS = 0.3;
+constexpr double kCheckpointDelayS = 3;
+constexpr double kSampleIntervalS = 1;
+
+}  // namespace
+
+Status OrderExecutor::execute_orders(const std::stop_token& stop) {
+  stop_ = stop;
+  while (!stop.stop_requested()) {
+    const Order order = runner_.wait_for_order(state_.order.id, 0, stop);
+    if (std::exchange(state_.order, order) != order) report_progress(OrderProgress::pending);
+    Error error = execute_order().error();
+    if (is_order_obsolete()) continue;
+    if (std::exchange(state_.problem, error.message) != error.message) spdlog::warn("{}", error.message);
+    ++state_.failure_count;
+    // A server that cannot start stays fenced, and keeps the position that recover_from_stall has reported.
+    if (order.kind != OrderKind::fence || state_.server.is_running) report_progress(OrderProgress::failed);
+    if (error.code != ErrorCode::timeout) {
+      if (const Status status = wait_for_progress(kRetryDelayS); !status) error = status.error();
+    }
+    if (error.code != ErrorCode::timeout) continue;
+    if (const Status status = recover_from_stall(); !status) spdlog::error("{}", status.error().message);
+  }
+  postgresql_.shut_down();
+  return postgresql_.kill_server();
+}
+
+Status OrderExecutor::execute_order() {
+  switch (state_.order.kind) {
+    case OrderKind::follow:
+      return follow_primary();
+    case OrderKind::mirror:
+      return mirror_member();
+    case OrderKind::lead:
+      return lead_members();
+    case OrderKind::create:
+      // An unfinished copy counts as empty, but an operator may still be able to save it.
+      if (postgresql_.is_empty()) FTA_TRY(postgresql_.initialize_data_directory());
+      break;
+    case OrderKind::fence:
+      break;
+  }
+  FTA_TRY(fence_server());
+  report_progress(OrderProgress::done);
+  return monitor_server([&]() -> Result<bool> {
+    if (state_.server.progress == OrderProgress::done) return true;
+    return make_error(ErrorCode::internal, "the position of a fenced server has changed");
+  });
+}
+
+Status OrderExecutor::monitor_server(const std::function<Result<bool>()>& is_fulfilled) {
+  while (true) {
+    FTA_TRY(wait_for_progress(kMonitorIntervalS));
+    const bool has_answered = state_.server.is_empty || refresh_state();
+    if (!has_answered && !postgresql_.is_started()) return make_error(ErrorCode::internal, "PostgreSQL has exited");
+    // The election decides when a primary has stalled.
+    if ((has_answered && FTA_TRY(is_fulfilled())) || state_.order.kind == OrderKind::lead) {
+      stall_detector_.reset();
+      next_sample_at_s_ = get_monotonic_s() + kSampleIntervalS;
+      state_.problem.clear();
+      state_.failure_count = 0;
+    }
+  }
+}
+
+Status OrderExecutor::open_server() {
+  while (!refresh_state()) {
+    if (!postgresql_.is_started()) return make_error(ErrorCode::internal, "PostgreSQL has exited during recovery");
+    FTA_TRY(wait_for_progress(kStartIntervalS));
+  }
+  return {};
+}
+
+Status OrderExecutor::fence_server() {
+  if (postgresql_.is_promoted() || !postgresql_.is_started()) {
+    state_.server.is_running = false;
+    callbacks_.report_state(state_);
+    FTA_TRY(postgresql_.kill_server());
+    if (postgresql_.is_empty()) {
+      state_.server.is_empty = true;
+      state_.server.position = postgresql_.read_abandoned_position();
+      return {};
+    }
+    FTA_TRY(postgresql_.start_server());
+  }
+  FTA_TRY(postgresql_.clear_upstream());
+  FTA_TRY(open_server());
+  FTA_TRY(postgresql_.remove_abandoned_position());
+  FTA_TRY(postgresql_.signal_startup_process());
+  while (true) {
+    const WalState wal = FTA_TRY(refresh_state());
+    // Replay can be idle with WAL left that the receiver flushed last. Only the files show whether that is a whole
+    // record.
+    if (wal.is_detached &&
+        (wal.lsn >= wal.received_lsn || state_.server.position >= FTA_TRY(find_wal_end(postgresql_.get_wal_path())))) {
+      return {};
+    }
+    FTA_TRY(wait_for_progress(kUrgentIntervalS));
+    FTA_TRY(postgresql_.unblock_replay());
+  }
+}
+
+// PostgreSQL aims for the newest timeline whose history it has fetched, and could neither leave it nor branch off
+// before it.
+Status OrderExecutor::remove_unreached_timelines() {
+  const int64_t timeline = state_.server.position.timeline;
+  if (find_newest_timeline(postgresql_.get_wal_path()) <= timeline) return {};
+  FTA_TRY(postgresql_.kill_server());
+  FTA_TRY(remove_timelines_after(postgresql_.get_wal_path(), timeline));
+  return fence_server();
+}
+
+Status OrderExecutor::mirror_member() {
+  const NodeConfig source = FTA_TRY(find_upstream());
+  FTA_TRY(fence_server());
+  if (state_.server.is_empty)
+    return make_error(ErrorCode::unavailable, "an empty member cannot mirror {}", source.name);
+  const auto connection = FTA_TRY(connect_as_superuser(members_, source));
+  const UpstreamHistory history = FTA_TRY(read_upstream_history(*connection, FTA_TRY(postgresql_.get_system_id())));
+  if (!history.contains_position(state_.server.position)) {
+    state_.is_unable_to_catch_up = true;
+    return make_error(ErrorCode::unavailable, "its WAL has forked from that of {}", source.name);
+  }
+  FTA_TRY(remove_unreached_timelines());
+  FTA_TRY(postgresql_.set_upstream(source, {}));
+  while (true) {
+    FTA_TRY(wait_for_progress(kUrgentIntervalS));
+    FTA_TRY(refresh_state());
+  }
+}
+
+Status OrderExecutor::follow_primary() {
+  const NodeConfig primary = FTA_TRY(find_upstream());
+  const int64_t term = state_.order.term;
+  for (bool has_forked = true; has_forked;) {
+    const auto connection = FTA_TRY(connect_as_superuser(members_, primary));
+    const UpstreamHistory history =
+        FTA_TRY(read_upstream_history(*connection, postgresql_.get_system_id().value_or("")));
+    if (history.timeline != term) return make_error(ErrorCode::unavailable, "{} has left term {}", primary.name, term);
+    FTA_TRY(take_replication_slot(*connection, postgresql_.get_slot_name()));
+    if (postgresql_.is_empty()) {
+      spdlog::info("cloning {}", primary.name);
+      FTA_TRY(abandon_copy({}));
+      FTA_TRY(postgresql_.discard_data());
+      FTA_TRY(run_copy_program(postgresql_.make_clone_command(primary)));
+      FTA_TRY(take_replication_slot(*connection, postgresql_.get_slot_name()));  // A change of members can drop it.
+    }
+    if (!state_.server.is_running && postgresql_.needs_more_wal()) {
+      FTA_TRY(postgresql_.kill_server());
+      FTA_TRY(postgresql_.start_server(&primary));
+      FTA_TRY(open_server());
+    }
+    FTA_TRY(fence_server());
+    // The primary can have been elected again meanwhile, and the election then gives a new order.
+    if (is_order_obsolete()) return make_error(ErrorCode::cancelled, "there is a new order");
+    has_forked = !history.contains_position(state_.server.position);
+    if (has_forked) FTA_TRY(rewind_copy(primary, *connection));
+  }
+  if (find_newest_timeline(postgresql_.get_wal_path()) != term) FTA_TRY(remove_unreached_timelines());
+  FTA_TRY(postgresql_.set_upstream(primary, term));
+  state_.is_unable_to_catch_up = false;
+  report_progress(OrderProgress::done);
+
+  // The order is fulfilled whenever the server has replayed what the primary had at an earlier check.
+  WalPosition target{term, 0};
+  const auto update_target = [&] {
+    for (const ElectionStatus& peer : runner_.update_election(std::mem_fn(&Election::list_live_peers))) {
+      if (peer.name == primary.name) target = peer.position;
+    }
+  };
+  update_target();
+  return monitor_server([&]() -> Result<bool> {
+    if (callbacks_.should_replace_copy(primary.name, 0) && !is_order_obsolete()) {
+      spdlog::warn("discarding the damaged data, to clone {}", primary.name);
+      FTA_TRY(abandon_whole_copy());
+      return make_error(ErrorCode::unavailable, "the damaged data was discarded");
+    }
+    if (state_.server.position < target) return false;
+    update_target();
+    return true;
+  });
+}
+
+// After a failure the member is empty, and is cloned.
+Status OrderExecutor::rewind_copy(const NodeConfig& primary, catalog::Connection& connection) {
+  spdlog::info("rewinding to the timeline of {}", primary.name);
+  const int64_t timeline = state_.server.position.timeline;
+  // pg_rewind takes the timeline of each side from its last checkpoint.
+  FTA_TRY(connection.execute_sql("CHECKPOINT", {}, [&] { return is_order_obsolete(); }));
+  postgresql_.request_shutdown();
+  state_.server.is_running = false;
+  while (postgresql_.is_started()) FTA_TRY(wait_for_progress(kStartIntervalS));
+  const std::string checkpoint_timeline = FTA_TRY(postgresql_.read_control_value("Latest checkpoint's TimeLineID"));
+  // The open connection shows that the primary has not restarted, perhaps with an old disk.
+  const UpstreamHistory history = FTA_TRY(read_upstream_history(connection, ""));
+  const CopyOrigin record = read_copy_origin(postgresql_.get_data_path());
+  // The WAL after the fork was never committed.
+  const auto later_fork = std::ranges::upper_bound(history.forks, state_.server.position);
+  FTA_TRY(abandon_copy(later_fork == history.forks.begin() ? WalPosition() : *std::prev(later_fork)));
+  if (checkpoint_timeline != std::to_string(timeline)) return {};
+  FTA_TRY(run_copy_program(postgresql_.make_rewind_command(primary)));
+  // It must be verified again, but keeps most of its own pages, so it remains a witness for the primary.
+  return write_copy_origin(postgresql_.get_data_path(), {.origin = record.origin});
+}
+
+// Makes the member count as empty until run_copy_program succeeds.
+Status OrderExecutor::abandon_copy(WalPosition confirmed_bound) {
+  confirmed_bound = std::max(confirmed_bound, postgresql_.read_abandoned_position());
+  state_.server = {.copy_number = state_.server.copy_number + 1, .is_empty = true, .position = confirmed_bound};
+  report_progress(OrderProgress::pending);
+  FTA_TRY(postgresql_.kill_server());
+  FTA_TRY(postgresql_.save_abandoned_position(confirmed_bound));
+  return postgresql_.begin_change();
+}
+
+Status OrderExecutor::abandon_whole_copy() {
+  FTA_TRY(postgresql_.kill_server());
+  return abandon_copy(postgresql_.needs_more_wal()
+                          ? WalPosition()
+                          : find_wal_end(postgresql_.get_wal_path()).value_or(state_.server.position));
+}
+
+Status OrderExecutor::run_copy_program(const std::vector<std::string>& arguments) {
+  const pid_t pid = FTA_TRY(start_child(arguments));
+  int wait_status = -1;
+  while (::waitpid(pid, &wait_status, WNOHANG) == 0) {
+    if (Status status = wait_for_progress(kStartIntervalS); !status) {
+      FTA_TRY(postgresql_.kill_server());
+      return status;
+    }
+  }
+  if (wait_status != 0)
+    return make_error(ErrorCode::internal, "{} failed with wait status {}", arguments[0], wait_status);
+  return postgresql_.end_change();
+}
+
+Status OrderExecutor::lead_members() {
+  const Order& order = state_.order;
+  if (std::exchange(promoted_term_, order.term) != order.term) {
+    const WalPosition elected_position = state_.server.position;
+    FTA_TRY(remove_unreached_timelines());
+    if (state_.server.position < elected_position) return make_error(ErrorCode::corrupt, "the restart has lost WAL");
+    spdlog::info("promoting from timeline {}, LSN {:X}", elected_position.timeline, elected_position.lsn);
+    FTA_TRY(create_timeline_histories(postgresql_.get_wal_path(), elected_position.timeline, order.term));
+    FTA_TRY(postgresql_.set_standbys(order.member_names, order.term));
+    FTA_TRY(postgresql_.request_promotion());
+  } else if (postgresql_.is_promoted()) {
+    FTA_TRY(postgresql_.set_standbys(order.member_names, order.term));
+    FTA_TRY(postgresql_.drop_unused_slots(order.member_names));
+  } else {
+    return make_error(ErrorCode::fenced, "term {} has ended", order.term);
+  }
+  while (!refresh_state().map(&WalState::is_primary).value_or(false) || !postgresql_.has_applied_standbys()) {
+    if (!postgresql_.is_started()) return make_error(ErrorCode::internal, "PostgreSQL has exited");
+    FTA_TRY(wait_for_progress(kUrgentIntervalS));
+  }
+  if (state_.server.position.timeline != order.term) {
+    return make_error(ErrorCode::internal, "term {} has started timeline {}", order.term,
+                      state_.server.position.timeline);
+  }
+  report_progress(OrderProgress::done);
+  // Until a checkpoint on the new timeline has ended, this member could not be rewound. PostgreSQL's own takes minutes.
+  double checkpoint_at_s = get_monotonic_s() + kCheckpointDelayS;
+  return monitor_server([&] {
+    if (get_monotonic_s() < checkpoint_at_s) return true;
+    checkpoint_at_s = INFINITY;
+    postgresql_.request_checkpoint();
+    return true;
+  });
+}
+
+// The one rule for a member that makes no progress: restart it, and if that does not help, clone the primary.
+Status OrderExecutor::recover_from_stall() {
+  FTA_TRY(postgresql_.kill_server());
+  const bool was_running = std::exchange(state_.server.is_running, false);
+  state_.is_unable_to_catch_up = true;
+  const bool is_unfinished = postgresql_.needs_more_wal();
+  if (state_.order.kind == OrderKind::fence && !was_running) {
+    // An unfinished copy has confirmed no commit.
+    state_.server.is_empty = is_unfinished;
+    state_.server.position =
+        is_unfinished ? postgresql_.read_abandoned_position() : FTA_TRY(find_wal_end(postgresql_.get_wal_path()));
+    report_progress(OrderProgress::done);
+  }
+  if (state_.order.kind != OrderKind::follow || postgresql_.is_empty()) return {};
+  const NodeConfig primary = FTA_TRY(find_upstream());
+  // R7: the primary must answer, and be this catalog's.
+  const auto connection = FTA_TRY(connect_as_superuser(members_, primary));
+  const UpstreamHistory history = FTA_TRY(read_upstream_history(*connection, postgresql_.get_system_id().value_or("")));
+  if (history.timeline != state_.order.term) return {};
+  if (!is_unfinished && !callbacks_.should_replace_copy(primary.name, stall_detector_.get_stall_count())) return {};
+  if (is_order_obsolete()) return {};
+  spdlog::warn("discarding the data, to clone {}", primary.name);
+  return abandon_whole_copy();
+}
+
+Result<WalState> OrderExecutor::refresh_state() {
+  Result<WalState> wal = postgresql_.query_wal_state([&] { return is_order_obsolete(); });
+  if (wal || !is_order_obsolete()) state_.server.is_running = wal.has_value();
+  if (wal) {
+    // A position that was read from the files no longer holds.
+    if (state_.order.kind == OrderKind::fence && state_.server.position != WalPosition{wal->timeline, wal->lsn}) {
+      state_.server.progress = OrderProgress::pending;
+    }
+    state_.server.is_empty = false;
+    state_.server.position = {wal->timeline, wal->lsn};
+  }
+  callbacks_.report_state(state_);
+  return wal;
+}
+
+void OrderExecutor::report_progress(OrderProgress progress) {
+  state_.server.order_id = state_.order.id;
+  state_.server.progress = progress;
+  callbacks_.report_state(state_);
+}
+
+bool OrderExecutor::is_order_obsolete() {
+  return stop_.stop_requested() || runner_.wait_for_order(state_.order.id, 0, stop_).id != state_.order.id;
+}
+
+Status OrderExecutor::wait_for_progress(double duration_s) {
+  state_.stall_count = stall_detector_.get_stall_count();
+  callbacks_.report_state(state_);
+  runner_.wait_for_order(state_.order.id, duration_s, stop_);
+  if (is_order_obsolete()) return make_error(ErrorCode::cancelled, "there is a new order");
+  if (get_monotonic_s() < next_sample_at_s_) return {};
+  next_sample_at_s_ = get_monotonic_s() + kSampleIntervalS;
+  Activity activity = sample_activity(get_own_tag());
+  activity.positions.push_back(std::to_string(state_.server.position.lsn));
+  if (!stall_detector_.record_sample(activity)) return {};
+  return make_error(ErrorCode::timeout, "the member has stalled, and restarts");
+}
+
+Result<NodeConfig> OrderExecutor::find_upstream() const {
+  if (const NodeConfig* node = members_.find_node(state_.order.upstream)) return *node;
+  return make_error(ErrorCode::unavailable, "the address of {} is unknown", state_.order.upstream);
+}
+
+}  // namespace fta::catalog_member

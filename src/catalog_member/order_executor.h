@@ -1,0 +1,75 @@
+// Makes a member's PostgreSQL execute the election's orders, and reports its state back.
+#pragma once
+
+#include "catalog_member/election_runner.h"
+#include "catalog_member/postgresql.h"
+#include "catalog_member/stall_detector.h"
+
+namespace fta::catalog_member {
+
+struct ExecutorState {
+  Order order;
+  ServerState server;
+  bool is_unable_to_catch_up = false;  // It has stalled, or has forked from the member that it should mirror.
+  int stall_count = 0;                 // Since it last fulfilled an order.
+  int failure_count = 0;               // Since then.
+  std::string problem;                 // The last failure since then.
+};
+
+struct ExecutorCallbacks {
+  // Passes the state to the election. It has returned before anything that the state announces happens.
+  std::function<void(const ExecutorState&)> report_state;
+  // Whether the copy may be replaced by a clone of `primary`: because it is damaged, or else after `stall_count`
+  // stalls.
+  std::function<bool(const std::string& primary, int stall_count)> should_replace_copy;
+};
+
+// Must be used by one thread, with which its children end.
+class OrderExecutor {
+ public:
+  OrderExecutor(const Members& members, Postgresql& postgresql, ElectionRunner& runner, ExecutorCallbacks callbacks)
+      : members_(members), postgresql_(postgresql), runner_(runner), callbacks_(std::move(callbacks)) {}
+
+  // Returns after `stop`, with PostgreSQL stopped.
+  Status execute_orders(const std::stop_token& stop);
+
+ private:
+  static constexpr int kStallTimeoutS = 10;
+
+  // Each of these ends with an error: `cancelled` for a new order, and `timeout` for a stall.
+  Status execute_order();
+  Status follow_primary();
+  Status mirror_member();
+  Status lead_members();
+  // Reports the server's state until an error. `is_fulfilled` tells whether it need not make progress.
+  Status monitor_server(const std::function<Result<bool>()>& is_fulfilled);
+
+  Status open_server();
+  Status fence_server();
+  Status remove_unreached_timelines();
+  Status rewind_copy(const NodeConfig& primary, catalog::Connection& connection);
+  Status run_copy_program(const std::vector<std::string>& arguments);
+  // No commit that the copy has confirmed is after `confirmed_bound`.
+  Status abandon_copy(WalPosition confirmed_bound);
+  Status abandon_whole_copy();
+  Status recover_from_stall();
+
+  Result<WalState> refresh_state();
+  void report_progress(OrderProgress progress);
+  // Waits for `duration_s`. Fails if there is a new order, or if the member has stalled.
+  Status wait_for_progress(double duration_s);
+  bool is_order_obsolete();
+  Result<NodeConfig> find_upstream() const;
+
+  const Members& members_;
+  Postgresql& postgresql_;
+  ElectionRunner& runner_;
+  const ExecutorCallbacks callbacks_;
+  std::stop_token stop_;
+  ExecutorState state_;
+  StallDetector stall_detector_{kStallTimeoutS};
+  double next_sample_at_s_ = 0;
+  int64_t promoted_term_ = 0;
+};
+
+}  // namespace fta::catalog_member

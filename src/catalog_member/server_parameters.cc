@@ -1,0 +1,67 @@
+#include "catalog_member/server_parameters.h"
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "catalog_member/server_log.h"
+
+namespace fta::catalog_member {
+namespace {
+
+constexpr int kToolConnectionCount = 64;
+
+std::string format_megabytes(int64_t byte_count) { return fmt::format("{}MB", byte_count >> 20); }
+
+}  // namespace
+
+std::map<std::string, std::string> make_server_parameters(const Members& members) {
+  const Settings& settings = members.get_settings();
+  const int64_t process_count = settings.buffer_nodes + settings.tape_servers + settings.schedulers;
+  // Each process also has control connections, and leaves backends behind when it abandons a call.
+  const int64_t connection_count = process_count * (settings.catalog_connections + 4);
+  std::map<std::string, std::string> parameters = {
+      {"max_connections", std::to_string(connection_count + kToolConnectionCount)},
+      {"shared_buffers", format_megabytes(settings.catalog_shared_buffers_bytes)},
+      {"max_wal_size", format_megabytes(settings.catalog_max_wal_bytes)},
+      {"wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes / 2)},
+      {"max_slot_wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes * 4)},
+      // While nothing commits, abandoned backends use up all other connections.
+      {"superuser_reserved_connections", "16"},
+      {"max_wal_senders", "24"},
+      {"max_worker_processes", "8"},
+      {"restart_after_crash", "off"},  // A primary must restart as a standby.
+      {"wal_level", "replica"},
+      {"wal_log_hints", "on"},
+      {"wal_compression", "lz4"},
+      {"wal_retrieve_retry_interval", "200ms"},
+      {"wal_sender_timeout", "15s"},
+      {"wal_receiver_timeout", "15s"},
+      {"deadlock_timeout", "100ms"},
+      // After a vacuum or an ANALYZE, every backend plans its statements on that table again (journal/scale-out.md).
+      {"autovacuum_naptime", fmt::format("{}s", std::clamp<int64_t>(process_count / 8, 2, 60))},
+      {"autovacuum_max_workers", "12"},
+      // Vacuum does not wait for the standby, so commits queue behind its WAL. This is 80 MB/s of dirtied pages.
+      {"autovacuum_vacuum_cost_limit", "400"},
+      {"max_locks_per_transaction", "256"},  // A batch of uploads takes two advisory locks for each.
+      {"work_mem", "16MB"},
+      {"random_page_cost", "1.1"},
+      {"jit", "off"},
+      {"tcp_keepalives_idle", "5"},
+      {"tcp_keepalives_interval", "2"},
+      {"tcp_keepalives_count", "3"},
+      {"tcp_user_timeout", "11000"},
+      {"log_line_prefix", kLogLinePrefix},
+      {"track_commit_timestamp", "on"},  // A second record of each commit, beside pg_xact; see abort_uploads.
+      {"log_checkpoints", "off"},
+      {"log_parameter_max_length", "0"},
+      {"unix_socket_directories", ""},
+      {"ssl", members.has_tls() ? "on" : "off"},
+      {"ssl_cert_file", "../certificate.pem"},
+      {"ssl_key_file", "../key.pem"}};
+  for (const std::string& assignment : settings.catalog_parameters) {
+    const size_t separator = assignment.find('=');
+    parameters[boost::trim_copy(assignment.substr(0, separator))] = boost::trim_copy(assignment.substr(separator + 1));
+  }
+  return parameters;
+}
+
+}  // namespace fta::catalog_member

@@ -1,0 +1,62 @@
+#include "launcher/member_commands.h"
+
+#include "catalog_member/members.h"
+#include "common/clock.h"
+#include "launcher/cluster.h"
+
+namespace fta::launcher {
+namespace {
+
+using catalog_member::Members;
+using catalog_member::MemberState;
+
+constexpr double kSwitchoverTimeoutS = 30;
+constexpr double kPollIntervalS = 0.02;
+
+Status command_member(const std::filesystem::path& directory, const std::string& name,
+                      const std::function<Status(const Members&, const NodeConfig&)>& run) {
+  const ClusterConfig config = FTA_TRY(read_cluster_config(directory));
+  const Members members(config, FTA_TRY(auth::read_secrets(config.secrets_directory)));
+  const NodeConfig* node = members.find_node(name);
+  if (node == nullptr) return make_error(ErrorCode::not_found, "no catalog member is named \"{}\"", name);
+  return run(members, *node);
+}
+
+}  // namespace
+
+Status switch_primary(const std::filesystem::path& directory, const std::string& name) {
+  return command_member(directory, name, [&](const Members& members, const NodeConfig& node) -> Status {
+    MemberState state = FTA_TRY(members.call<MemberState>(node, "/switchover"));
+    const double deadline_s = get_monotonic_s() + kSwitchoverTimeoutS;
+    while (!state.is_primary) {
+      if (state.is_current) return make_error(ErrorCode::unavailable, "another member has won term {}", state.term);
+      if (get_monotonic_s() > deadline_s) {
+        return make_error(ErrorCode::timeout, "{} is not the primary after {} s: {}", name, kSwitchoverTimeoutS,
+                          state.message);
+      }
+      sleep_for(kPollIntervalS);
+      state = members.call<MemberState>(node, "/state").value_or(state);
+    }
+    return {};
+  });
+}
+
+Status force_promotion(const std::filesystem::path& directory, const std::string& name) {
+  return command_member(directory, name, [&](const Members& members, const NodeConfig& node) -> Status {
+    FTA_TRY(members.call<MemberState>(node, "/force"));
+    members.call_all<MemberState>("/force");
+    return {};
+  });
+}
+
+Status trust_member(const std::filesystem::path& directory, const std::string& name) {
+  return command_member(directory, name, [&](const Members& members, const NodeConfig& node) -> Status {
+    if (FTA_TRY(members.call<MemberState>(node, "/state")).verification.origin.empty()) {
+      return make_error(ErrorCode::invalid_argument, "catalog member {} has no open copy of the catalog", name);
+    }
+    if (members.call_all<MemberState>("/trust", to_json(name)).contains(name)) return {};
+    return make_error(ErrorCode::unavailable, "catalog member {} does not answer", name);
+  });
+}
+
+}  // namespace fta::launcher
