@@ -8,6 +8,7 @@ namespace fta::catalog_member {
 // How long a quorum waits for the remaining live members. One that is ahead of the winner would need a rewind.
 constexpr double kReportGraceS = 0.05;
 constexpr double kOwnReportTimeoutCount = 3;
+constexpr double kNewTermTimeoutCount = 5;  // A stuck candidate has stepped down by then.
 
 void Election::propose_term() {
   adopt_term(state_.term + 1);
@@ -41,6 +42,14 @@ Order Election::advance_candidate() {
   };
   if (const Statuses rivals = select_members(is_rival); rivals.size() > 1 && rivals.front().name == name_)
     propose_term();
+  // If its voters cannot elect it, those who have promised this term to another member need a new one.
+  const auto has_other_vote = [&](const ElectionStatus& member) {
+    return member.term == state_.term && member.has_learned_term && member.vote != name_;
+  };
+  if (now_s_ > proposed_at_s_ + kNewTermTimeoutCount * get_timeout_s() && order_.kind == OrderKind::fence &&
+      !select_members(has_other_vote).empty()) {
+    propose_term();
+  }
   const Statuses voters = select_members([&](const ElectionStatus& member) {
     return member.term == state_.term && member.vote == name_ && member.has_learned_term;
   });
@@ -49,7 +58,10 @@ Order Election::advance_candidate() {
   const bool is_stuck = now_s_ > proposed_at_s_ + kOwnReportTimeoutCount * get_timeout_s() &&
                         !(own.is_saved && (own.is_fenced || order_.kind == OrderKind::mirror));
   if (is_eligible() && !is_stuck && is_quorum(voters)) progress_at_s_ = now_s_;
-  if (now_s_ > progress_at_s_ + get_timeout_s() || server_.position.timeline >= state_.term) {
+  const bool has_lost = std::ranges::any_of(list_live_peers(), [&](const ElectionStatus& peer) {
+    return peer.term == state_.term && peer.role >= ElectionRole::elected;
+  });
+  if (has_lost || now_s_ > progress_at_s_ + get_timeout_s() || server_.position.timeline >= state_.term) {
     step_down(is_stuck ? kOwnReportTimeoutCount * get_timeout_s() : 0);
     return {};
   }
