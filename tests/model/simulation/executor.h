@@ -1,0 +1,49 @@
+// A model of catalog_member::OrderExecutor, which must be kept in step with it.
+#pragma once
+
+#include "server.h"
+
+namespace fta::election_simulation {
+
+// Each step executes the order that was current when the previous step ended, however obsolete that has become.
+class Executor {
+ public:
+  // `abandoned_position` is on disk, and is the end of the copy that the member has last given up.
+  Executor(Server& server, catalog_member::WalPosition& abandoned_position, History& history)
+      : server_(server), abandoned_position_(abandoned_position), history_(history) {}
+
+  // `upstream` is the server that `order` names, if any. A new order interrupts a rewind or a clone.
+  void accept_order(const catalog_member::Order& order, Server* upstream);
+  // Returns the typical time until the next step, or nothing if it only monitors the server from now on.
+  std::optional<double> execute_step();
+  // The copy is replaced by a clone when it next follows a primary.
+  void mark_damaged() { is_damaged_ = true; }
+
+  const catalog_member::Order& get_order() const { return order_; }
+  const catalog_member::ServerState& get_state() const { return state_; }
+  bool is_unable_to_catch_up() const { return is_unable_to_catch_up_; }
+
+ private:
+  enum class Phase { fencing, fenced, abandoning, copying, promoting, monitoring };
+
+  double fence_server();
+  double connect_upstream();
+  double abandon_copy(catalog_member::WalPosition position);
+  double lead_members();
+  double finish_order();
+  double fail_order();
+  void refresh_state();
+
+  Server& server_;
+  catalog_member::WalPosition& abandoned_position_;
+  History& history_;
+  catalog_member::Order order_;
+  Server* upstream_ = nullptr;
+  Phase phase_ = Phase::fencing;
+  catalog_member::ServerState state_;
+  bool is_unable_to_catch_up_ = false;
+  bool is_damaged_ = false;
+  int64_t promoted_term_ = 0;
+};
+
+}  // namespace fta::election_simulation
