@@ -24,7 +24,7 @@ RECOVERY_TIMEOUT_S = 120
 LOAD_ARGUMENTS = ["--file-bytes=100kB", "--max-file-bytes=1MB", "--put-streams=32", "--put-bytes-per-s=55MB/s",
                   "--get-streams=8", "--recall-bytes-per-s=10MB/s", "--keep-bytes=300MB"]
 BACKLOG_ARGUMENTS = ["--file-bytes=300kB", "--put-streams=32", "--put-count=5000", "--duration-s=600"]
-LIMITS = {"takeover_s": 5, "reassignment_s": 10, "write_gap_s": 2, "second_replica_s": 60, "commit_gap_s": 12,
+LIMITS = {"takeover_s": 5, "reassignment_s": 10, "write_gap_s": 2, "second_replica_s": 60, "commit_gap_s": 1.5,
           "failed_request_count": 0, "lost_mount_count": 0, "load_error_count": 0}
 
 Figures = dict[str, float]
@@ -147,11 +147,10 @@ def measure_buffer_node(trial: Trial) -> Figures:
             "load_error_count": load.error_count + backlog["error_count"]}
 
 
-def measure_catalog_member(trial: Trial, is_primary: bool) -> Figures:
-    """Fails the primary, or else the synchronous standby."""
+def measure_catalog_member(trial: Trial) -> Figures:
+    """Checks that mounts survive a failover. catalog_failover.py has the other failures of members."""
     with trial.apply_load(12) as load:
-        name = (trial.get_leader("catalog")["name"] if is_primary
-                else trial.query("SHOW synchronous_standby_names").strip('"'))
+        name = trial.get_leader("catalog")["name"]
         mount_count = wait_until(lambda: trial.query("SELECT count(*) FROM mounts"))
         trial.fail_node(name)
     logs = "".join(path.read_text() for path in trial.directory.glob("logs/tape*.log"))
@@ -162,8 +161,7 @@ def measure_catalog_member(trial: Trial, is_primary: bool) -> Figures:
 
 SCENARIOS: dict[str, Callable[[Trial], Figures]] = {
     "scheduler": measure_scheduler, "tape": measure_tape_server, "buffer": measure_buffer_node,
-    "primary": lambda trial: measure_catalog_member(trial, True),
-    "standby": lambda trial: measure_catalog_member(trial, False)}
+    "primary": measure_catalog_member}
 
 
 def run_trial(bin_directory: pathlib.Path, scenario: str, fault: str) -> Figures:

@@ -74,6 +74,31 @@ Result<ItemSets> find_unmatched_items(MemberPair& members, const std::string& it
   return unmatched;
 }
 
+// Two standbys at one position can have different snapshots: one that started from a list of running transactions hides
+// the commits that were then waiting for their quorum, until it replays a later commit. Erases the rows that this
+// explains.
+Status erase_rows_of_hidden_commits(MemberPair& members, const Relation& relation, ItemSets& items) {
+  constexpr const char* kSql = R"(
+    SELECT ctid AS tid FROM ONLY {0}
+    WHERE ctid = ANY ('{{"{1}"}}'::tid[]) AND ARRAY[xmin, xmax] && ARRAY(
+      SELECT id::text::xid8::xid
+      FROM generate_series(least(pg_snapshot_xmin('{2}'), pg_snapshot_xmin('{3}'))::text::bigint,
+                           greatest(pg_snapshot_xmax('{2}'), pg_snapshot_xmax('{3}'))::text::bigint) id
+      WHERE pg_visible_in_snapshot(id::text::xid8, '{2}') <> pg_visible_in_snapshot(id::text::xid8, '{3}')))";
+  for (const size_t index : {0, 1}) {
+    if (items[index].empty()) continue;
+    const auto snapshots = FTA_TRY(members.query_texts("SELECT pg_current_snapshot() WHERE pg_is_in_recovery()"));
+    if (snapshots[0].empty() || snapshots[1].empty()) return {};
+    std::vector<std::string> tids;
+    for (const Item& item : items[index]) tids.push_back(item.tid);
+    const std::string sql = fmt::format(kSql, relation.name, fmt::join(tids, "\",\""), snapshots[0], snapshots[1]);
+    for (const Item& row : FTA_TRY(members.sessions[index].query_rows<Item>(sql))) {
+      std::erase_if(items[index], [&](const Item& item) { return item.tid == row.tid; });
+    }
+  }
+  return {};
+}
+
 // Returns the relations that either member has, each with the greater of its sizes.
 Result<std::map<int64_t, Relation>> merge_relations(MemberPair& members, std::optional<int64_t> oid = {}) {
   std::map<int64_t, Relation> merged;
@@ -191,7 +216,8 @@ class ComparisonPass {
       const std::string item_query = make_item_query(relation, {start, start + kItemRangeBlockCount}, extensions_);
       const auto [first, second] = FTA_TRY(members.query_texts(make_digest_query(item_query)));
       if (first == second) continue;
-      const ItemSets items = FTA_TRY(find_unmatched_items(members, item_query));
+      ItemSets items = FTA_TRY(find_unmatched_items(members, item_query));
+      if (relation.kind != RelationKind::index) FTA_TRY(erase_rows_of_hidden_commits(members, relation, items));
       FTA_TRY(record_items(members, relation, items));
     }
     if (relation.kind != RelationKind::index) row_count_ += std::stoll(digests[0]);

@@ -108,7 +108,9 @@ std::optional<PassPlan> Verifier::plan_pass() {
   if (state_.copy_status != CopyStatus::comparable) return {};
   CopyOrigin record = read_copy_origin(options_.data_directory);
   if (record.owner != options_.name) {
-    state_ = {state_.copy_status, state_.is_primary};
+    const bool is_rewound = record.owner.empty();  // A rewind keeps most pages, so a verdict of damage still holds.
+    state_ = {
+        .copy_status = state_.copy_status, .is_primary = state_.is_primary, .damage = is_rewound ? state_.damage : ""};
     verified_at_s_.reset();
     disputed_ids_ = {};
     earliest_pass_at_s_ = 0;

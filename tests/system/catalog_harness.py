@@ -84,7 +84,9 @@ class Catalog(harness.Cluster):
                 return [self.read_ids()]
         self.insert_rows(1)
         expected_ids = set(self.acknowledged_ids)
-        actual_ids = wait_until(read_from_primary, description="a primary")[0] if may_demote else self.read_ids()
+        # libpq gives up its search at a former primary that is just restarting, so the member is named.
+        actual_ids = (wait_until(read_from_primary, description="a primary")[0] if may_demote
+                      else self.read_ids(self.wait_for_leader("catalog")))
         assert expected_ids - actual_ids == set()
 
     def check_recovery(self, may_demote=False):

@@ -233,7 +233,7 @@ def test_commits_resume_when_the_primary_dies_while_its_predecessor_rejoins(cata
         primary = catalog.wait_for_leader("catalog", excluded_name=former_primary)
         wait_until(lambda: catalog.get_node(primary, True)["detail"] == "primary")
         catalog.resume(former_primary)
-        wait_until(lambda: "Demoting self" in catalog.read_log(former_primary))
+        wait_until(lambda: list_pids(catalog, former_primary, "fta: startup"))
         time.sleep(2)
         catalog.kill(primary)
         catalog.check_rows()

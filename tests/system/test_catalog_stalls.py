@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import psycopg2
 import pytest
 
-from catalog_harness import MEMBERS, OBSERVATION_S, list_pids, pause_replication, signal_processes
+from catalog_harness import MEMBERS, OBSERVATION_S, list_pids, pause_replication, signal_processes, start_catalog
 from harness import wait_until
 
 
@@ -76,8 +76,10 @@ def test_member_that_has_lost_a_file_is_rebuilt_before_it_leads(catalog, lost_fi
     catalog.check_rows()
 
 
-def test_clone_whose_source_goes_silent_is_repeated_from_the_next_primary(catalog):
-    primary, _, other = catalog.get_roles()
+def test_clone_whose_source_goes_silent_is_repeated_from_the_next_primary(make_cluster):
+    """Of three members, one would remain that may vote."""
+    catalog = start_catalog(make_cluster().directory, catalog_members=5)
+    primary, other, *_ = catalog.get_roles()
     start_blocked_clone(catalog, other, primary)
     catalog.pause(primary)
     catalog.insert_rows(1, catalog.wait_for_leader("catalog", excluded_name=primary))

@@ -173,6 +173,22 @@ def test_members_that_share_damage_stay_verified(make_cluster):
     assert not any("discarding the damaged data" in catalog.read_log(name) for name in MEMBERS)
 
 
+def test_commit_that_waited_for_its_quorum_does_not_look_like_damage(catalog):
+    """The primary's restart begins at a checkpoint that lists the committed transaction as running."""
+    primary, *standbys = catalog.get_roles()
+    signal_processes(catalog, [primary], "run-catalog-member", signal.SIGSTOP)
+    catalog.kill(*standbys)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(catalog.try_insert, primary)
+        wait_until(lambda: catalog.query_catalog(
+            "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~ '^INSERT'", name=primary))
+        catalog.query_as_superuser("CHECKPOINT", primary)
+        catalog.kill(primary)
+    catalog.start(*MEMBERS)
+    catalog.check_recovery()
+    assert not any("it differs" in catalog.read_log(name) for name in MEMBERS)
+
+
 def test_rewind_does_not_look_like_damage(catalog):
     primary, *standbys = catalog.get_roles()
     fill_probe_table(catalog)
