@@ -1,6 +1,5 @@
 // The daemon: runs one node of a cluster.
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -9,6 +8,7 @@
 #include "admin/admin_api.h"
 #include "buffer/buffer_node.h"
 #include "common/fault_point.h"
+#include "common/process.h"
 #include "disk/attachment.h"
 #include "gateway/gateway.h"
 #include "node/logging.h"
@@ -27,11 +27,7 @@ Status configure_process() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGTERM, exit_on_signal);
   std::signal(SIGINT, exit_on_signal);
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("get", "RLIMIT_NOFILE");
-  limit.rlim_cur = limit.rlim_max;
-  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("raise", "RLIMIT_NOFILE");
-  return {};
+  return raise_descriptor_limit();
 }
 
 [[noreturn]] void exit_with_error(const Error& error) {

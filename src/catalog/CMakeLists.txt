@@ -1,5 +1,5 @@
 find_package(PostgreSQL REQUIRED)
-fta_add_module(catalog LIBRARIES fta_common PostgreSQL::PostgreSQL)
+fta_add_module(catalog LIBRARIES fta_auth fta_common fta_http PostgreSQL::PostgreSQL)
 
 # Compiles the SQL files into the program, in name order.
 foreach(group migrations functions)

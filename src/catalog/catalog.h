@@ -7,24 +7,14 @@
 #include <stop_token>
 
 #include "catalog/operation.h"
+#include "catalog/position.h"
+#include "catalog/subscriptions.h"
 #include "common/config.h"
 #include "common/json.h"
 
 namespace fta::catalog {
 
-// How far one node has seen the catalog advance. A catalog that is behind this was restored from a backup (R7).
-struct CatalogPosition {
-  int64_t transaction_id = 0;
-  int64_t heartbeat_count = 0;
-  FTA_FIELDS(CatalogPosition, transaction_id, heartbeat_count)
-};
-
-// What a client changes in the catalog's schema.
-enum class SchemaUpdate {
-  none,
-  create,   // Only if the catalog has no schema.
-  replace,  // Also applies missing migrations and installs this program's functions, before its first call.
-};
+class Transport;
 
 struct CatalogOptions {
   std::string node_name;  // Empty for a tool.
@@ -33,10 +23,22 @@ struct CatalogOptions {
   // `halted`.
   std::function<void(const Error&)> on_halt;
   bool waits_for_backup = true;  // False only for a backup node's check before it streams.
-  SchemaUpdate schema_update = SchemaUpdate::none;
 };
 
-// Thread-safe. Connects on demand, and follows the primary.
+// While it exists, the calling thread's calls are charged to the fair share of `user`. Other calls are the cluster's
+// own work.
+class UserScope {
+ public:
+  explicit UserScope(std::string user);
+  ~UserScope();
+  UserScope(const UserScope&) = delete;
+  UserScope& operator=(const UserScope&) = delete;
+
+ private:
+  std::string previous_user_;
+};
+
+// Thread-safe. Keeps one connection to each member, and follows the primary.
 class Catalog {
  public:
   explicit Catalog(const ClusterConfig& config, CatalogOptions options = {});
@@ -52,22 +54,25 @@ class Catalog {
     return from_json<typename Operation::Response>(response);
   }
 
-  Result<json::value> call_function(const std::string& function, Lane lane, std::string request,
+  Result<json::value> call_function(const std::string& function, Lane lane, const std::string& request,
                                     std::optional<double> timeout_s = {});
 
   // Runs a statement that cannot be part of a transaction, once, with no timeout and no fencing. It must not change any
   // row. After `stop` is requested it can continue on the server.
   Status execute_utility_statement(const std::string& sql, const std::stop_token& stop);
 
+  // Calls `callback` with each payload that the primary publishes on `topic`, and with an empty one whenever the
+  // subscription reaches a server, because pushes may have been lost. It must not block or use this object.
+  [[nodiscard]] Subscription subscribe(const std::string& topic, PushCallback callback);
+
   CatalogPosition get_position() const;
-  void record_heartbeat_count(int64_t heartbeat_count);
 
   // Makes current and future calls fail with `unavailable`, so that the process's threads can be joined.
   void shut_down();
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  const std::unique_ptr<Transport> transport_;
+  const double default_timeout_s_;
 };
 
 }  // namespace fta::catalog

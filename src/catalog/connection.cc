@@ -161,12 +161,28 @@ Status Connection::wait_for_result(const AbandonCheck& should_abandon) {
 
 Result<std::string> Connection::execute_sql(const std::string& sql, const std::vector<const char*>& parameters,
                                             const AbandonCheck& should_abandon, int column_index) {
-  warning_.clear();
-  sql_state_.clear();
   const int is_sent = parameters.empty()
                           ? PQsendQuery(connection_, sql.c_str())
                           : PQsendQueryParams(connection_, sql.c_str(), static_cast<int>(parameters.size()), nullptr,
                                               parameters.data(), nullptr, nullptr, 0);
+  return read_outcome(is_sent, should_abandon, column_index);
+}
+
+Result<std::string> Connection::execute_prepared(const std::string& sql, const std::vector<const char*>& parameters,
+                                                 const AbandonCheck& should_abandon) {
+  if (!statement_names_.contains(sql)) {
+    const std::string name = fmt::format("statement_{}", statement_names_.size());
+    FTA_TRY(read_outcome(PQsendPrepare(connection_, name.c_str(), sql.c_str(), 0, nullptr), should_abandon));
+    statement_names_[sql] = name;
+  }
+  const int is_sent = PQsendQueryPrepared(connection_, statement_names_[sql].c_str(),
+                                          static_cast<int>(parameters.size()), parameters.data(), nullptr, nullptr, 0);
+  return read_outcome(is_sent, should_abandon);
+}
+
+Result<std::string> Connection::read_outcome(int is_sent, const AbandonCheck& should_abandon, int column_index) {
+  warning_.clear();
+  sql_state_.clear();
   if (is_sent == 0) return make_connection_error();
   // The rows can arrive before the commit. Only the end of all results confirms it.
   Result<std::string> outcome;

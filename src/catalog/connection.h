@@ -46,6 +46,10 @@ class Connection {
   Result<std::string> execute_sql(const std::string& sql, const std::vector<const char*>& parameters,
                                   const AbandonCheck& should_abandon, int column_index = 0);
 
+  // The same for one statement, which the server parses and plans only the first time.
+  Result<std::string> execute_prepared(const std::string& sql, const std::vector<const char*>& parameters,
+                                       const AbandonCheck& should_abandon);
+
   // False if it is broken, is still busy with an abandoned query, or no longer leads to a primary.
   bool is_reusable() const;
 
@@ -56,11 +60,13 @@ class Connection {
   Connection() = default;
   Status wait_for_socket(short events, const AbandonCheck& should_abandon) const;
   Status wait_for_result(const AbandonCheck& should_abandon);
+  Result<std::string> read_outcome(int is_sent, const AbandonCheck& should_abandon, int column_index = 0);
   tl::unexpected<Error> make_connection_error() const;
 
   pg_conn* connection_ = nullptr;
   std::string warning_;
   std::string sql_state_;
+  std::map<std::string, std::string> statement_names_;  // By their SQL.
   bool has_primary_ = true;
 };
 

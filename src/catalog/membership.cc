@@ -65,8 +65,7 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   self->node_name_ = node.name;
   self->state_path_ = directory / kNodeStateFile;
   const CatalogPosition position = FTA_TRY(read_position(config, node));
-  self->catalog_ = std::make_unique<Catalog>(
-      config, CatalogOptions{node.name, position, exit_with_alarm, true, SchemaUpdate::replace});
+  self->catalog_ = std::make_unique<Catalog>(config, CatalogOptions{node.name, position, exit_with_alarm});
 
   const RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain,
                              generate_random_id()};
@@ -100,7 +99,7 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
 
 Status Membership::check_catalog(const ClusterConfig& config, const NodeConfig& node, double timeout_s) {
   const auto position = FTA_TRY(read_position(config, node));
-  Catalog catalog(config, {node.name, position, exit_with_alarm, false, SchemaUpdate::create});
+  Catalog catalog(config, {node.name, position, exit_with_alarm, false});
   FTA_TRY(catalog.call(ListNodes{}, timeout_s));
   return {};
 }
@@ -119,7 +118,7 @@ void Membership::send_heartbeat() {
   }
   if (has_save_failed_) heartbeat.report.alarms.push_back("cannot write " + state_path_.native());
   const Result<HeartbeatCount> response = catalog_->call(heartbeat);
-  if (response) return catalog_->record_heartbeat_count(response->heartbeat_count);
+  if (response) return;
   if (response.error().code == ErrorCode::halted || response.error().code == ErrorCode::fenced)
     exit_with_alarm(response.error());
   spdlog::warn("heartbeat failed: {}", response.error().message);

@@ -11,15 +11,18 @@
 namespace fta::catalog {
 
 enum class Lane {
-  batched,  // Concurrent calls share a transaction. For small, frequent requests.
+  batched,  // Concurrent calls of all nodes share a transaction. For small, frequent requests.
+  paced,    // Like `batched`, but a call can wait 20 ms for others. For frequent calls that nobody waits for.
   single,   // One transaction per call.
-  bulk,     // One transaction per call, on at most half the connections. For requests with user-sized lists.
-  control,  // Never waits for a connection, and has a short attempt timeout. For leases.
-  // Like `control`, but with the usual timeout, and a failover can undo the commit: it does not wait for the standby.
+  bulk,     // One transaction per call, within a fair share even for a node. For requests with user-sized lists.
+  control,  // Like `batched`, but first in line, and with backends of its own. For leases.
+  // Like `single`, but a failover can undo the commit: it does not wait for the standby.
   // Only for a caller that acts on nothing outside the catalog. R1 holds, because the WAL is ordered: whoever reads the
   // change commits after it. While no replicated commit succeeds, this lane waits for the standby like the others.
   unreplicated,
+  utility,  // See Catalog::execute_utility_statement.
 };
+BOOST_DESCRIBE_ENUM(Lane, batched, paced, single, bulk, control, unreplicated, utility)
 
 struct Empty {
   FTA_FIELDS(Empty)

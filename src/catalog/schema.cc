@@ -41,8 +41,7 @@ END $script$)";
 
 }  // namespace
 
-Status migrate_schema(Connection& connection, const ClusterConfig& config, bool can_replace,
-                      const AbandonCheck& should_abandon) {
+Result<std::string> make_migration_script(const ClusterConfig& config) {
   if (config.cluster_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
     return make_error(ErrorCode::invalid_argument, "cluster_id \"{}\" is not hexadecimal", config.cluster_id);
   }
@@ -54,14 +53,12 @@ Status migrate_schema(Connection& connection, const ClusterConfig& config, bool 
   }
   const std::string functions = fmt::format("{}", fmt::join(kFunctions, "\n"));
   const uint32_t functions_crc32c = compute_crc32c(functions);
-  const std::string script = fmt::format(
+  return fmt::format(
       kScript, fmt::arg("migrations", migrations), fmt::arg("functions", functions),
       fmt::arg("is_current", fmt::format("migration_count > {} OR (migration_count, functions_crc32c) = ({}, {})",
-                                         can_replace ? migration_count : 0, migration_count, functions_crc32c)),
+                                         migration_count, migration_count, functions_crc32c)),
       fmt::arg("cluster_id", config.cluster_id), fmt::arg("tape_copies", config.settings.tape_copies),
       fmt::arg("migration_count", migration_count), fmt::arg("functions_crc32c", functions_crc32c));
-  FTA_TRY(connection.execute_sql(script, {}, should_abandon));
-  return {};
 }
 
 }  // namespace fta::catalog

@@ -70,7 +70,7 @@ struct StageChanges {
 
 // The files that have changed since the call that returned `version`. Errors: not_found.
 struct GetStageChanges {
-  FTA_OPERATION(get_stage_changes, batched, StageChanges)
+  FTA_OPERATION(get_stage_changes, paced, StageChanges)
   std::string request_id;
   std::string user;
   std::string version;

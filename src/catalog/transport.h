@@ -1,76 +1,70 @@
-// Carries transactions to the catalog's primary over a pool of connections.
+// Carries calls to the catalog server that announces the highest term.
 #pragma once
 
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
+#include <set>
 
 #include "catalog/catalog.h"
-#include "catalog/connection.h"
-#include "catalog/search_limiter.h"
+#include "catalog/member_link.h"
 
 namespace fta::catalog {
 
-// Returns the error that a SQL function returned with make_error(), or else the response.
-Result<json::value> unwrap_response(json::value response);
-
-// Thread-safe.
-class Transport {
+// Thread-safe. It has one thread, and one connection to each member.
+class Transport final : MemberLink::Listener {
  public:
   Transport(const ClusterConfig& config, CatalogOptions options);
+  ~Transport() override;
 
-  // Runs `function` on each element of the JSON array `requests` in one replicated transaction, and returns the
-  // responses. Repeats it after a transient error until the monotonic time `deadline_s`. Fails at once with
-  // `corrupt` if it reads a damaged page. As after `unavailable`, an earlier attempt can have committed.
-  Result<json::array> execute_with_retries(const std::string& function, Lane lane, const std::string& requests,
-                                           double deadline_s);
+  // Returns the function's response. Sends the call again after a transient error, and at once to a new primary, until
+  // the monotonic time `deadline_s`. Fails at once with `corrupt` if it reads a damaged page. As after `unavailable`,
+  // an earlier attempt can have committed.
+  Result<std::string> execute_with_retries(const MessageHeader& header, const std::string& request, double deadline_s,
+                                           const std::stop_token& stop = {});
 
-  Status execute_utility_statement(const std::string& sql, const std::stop_token& stop);
-
+  Subscription subscribe(const std::string& topic, PushCallback callback);
   CatalogPosition get_position() const;
-  void advance_position(const CatalogPosition& position);
   void shut_down();
-  bool is_shut_down() const { return is_shut_down_; }
 
  private:
-  struct PooledConnection {
-    std::unique_ptr<Connection> connection;
-    size_t member_index = 0;
-    // Each backend plans every statement that it runs. Those of the control and unreplicated lanes run only
-    // their own few.
-    Lane group = Lane::single;
+  struct Attempt {
+    bool is_sent = false;
+    std::optional<Result<std::string>> outcome;
+    std::condition_variable changed;
   };
 
-  Result<json::array> attempt_batch(const std::string& function, Lane lane, const std::string& requests,
-                                    double deadline_s) noexcept;
-  Result<json::array> execute_batch(Connection& connection, const std::string& function, const std::string& requests,
-                                    bool is_replicated, const AbandonCheck& should_abandon);
-  Result<PooledConnection> acquire_connection(Lane lane, double deadline_s);
-  void release_connection(Lane lane, PooledConnection pooled);
-  Result<PooledConnection> open_connection(double deadline_s);
-  Status check_member(Connection& connection, double deadline_s, size_t member_index);
-  void set_primary(size_t member_index);
+  Result<std::string> attempt_call(MessageHeader header, const std::string& request, double delay_s, double deadline_s,
+                                   const std::stop_token& stop);
+
+  void handle_status(MemberLink& link) override;
+  void handle_message(MemberLink& link, MessageHeader& header, std::string_view body) override;
+
+  // These run on the loop's thread, with mutex_ held.
+  void add_link(const ServerAddress& address);
+  void follow_highest_term();
+  void open_session();
+  void finish_opening(const Status& status);
+  void remove_former_members();
 
   const ClusterConfig config_;
   const CatalogOptions options_;
-  // A member that does not answer a connection attempt or a control call in this time is passed over. Other calls wait
-  // for as long as their member is the last known primary. It is as long as the lease allows, because passing over
-  // a primary that is only busy replaces all connections, which adds to its load.
-  const double probe_timeout_s_;
-  std::vector<std::map<std::string, std::string>> members_;  // Connection parameters.
-  std::atomic<bool> is_shut_down_ = false;
-  std::atomic<bool> is_migrated_ = false;
-  std::atomic<double> replicated_at_s_ = 0;  // When a replicated commit last returned.
-  std::atomic<size_t> primary_index_ = 0;    // The member that last confirmed a new connection's check.
-  std::atomic<size_t> candidate_index_ = 0;  // The member to try first.
+  const std::shared_ptr<Subscriptions> subscriptions_ = std::make_shared<Subscriptions>();
+  http::EventLoop loop_{1};
 
   mutable std::mutex mutex_;
-  std::condition_variable released_;
-  std::vector<PooledConnection> idle_connections_;
-  int active_count_ = 0;  // Without the control and unreplicated lanes.
-  int bulk_count_ = 0;
+  std::map<ServerAddress, std::shared_ptr<MemberLink>> links_;
+  MemberLink* primary_ = nullptr;
+  std::string term_id_;                   // That primary_ announced.
+  int64_t opening_call_id_ = 0;           // Of the OpenSession that was sent to primary_.
+  std::optional<http::Channel> session_;  // The channel of primary_, once that has succeeded.
+  int64_t session_count_ = 0;
+  std::string problem_ = "no member has answered";  // Why there is no session.
+  int64_t last_call_id_ = 0;
+  std::map<int64_t, Attempt*> attempts_;  // By call id.
+  std::set<std::string> topics_;
   CatalogPosition position_;
-  SearchLimiter search_limiter_;
+  std::atomic<bool> is_shut_down_ = false;
 };
 
 }  // namespace fta::catalog

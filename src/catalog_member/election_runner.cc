@@ -105,11 +105,12 @@ void ElectionRunner::advance_election() {
   }
   const bool has_new_role = status.term != announced_status_.term || status.role != announced_status_.role;
   if (has_new_role) spdlog::info("term={}: this member is {}", status.term, get_name(status.role));
-  if (status.members.names != announced_status_.members.names) {
+  const bool has_new_members = status.members.names != announced_status_.members.names;
+  if (has_new_members) {
     spdlog::info("the members are {}", fmt::join(status.members.names, ", "));
   }
   if (status.is_caught_up && !announced_status_.is_caught_up) spdlog::info("caught up in term {}", status.term);
-  if (has_new_role || has_new_addresses) on_change_(status);
+  if (has_new_role || has_new_members || has_new_addresses) on_change_(status);
   announced_status_ = status;
   primary_term_ = status.role == ElectionRole::primary ? status.term : 0;
   ++change_count_;

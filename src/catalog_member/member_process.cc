@@ -9,6 +9,7 @@
 #include <map>
 
 #include "common/clock.h"
+#include "common/process.h"
 
 namespace fta::catalog_member {
 namespace {
@@ -35,7 +36,7 @@ Status configure_member_process(const MemberDirectory& directory) {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   ::signal(SIGPIPE, SIG_IGN);
   spdlog::flush_on(spdlog::level::info);
-  return {};
+  return raise_descriptor_limit();  // The catalog server has a connection from each node.
 }
 
 std::jthread watch_stop_signals(std::stop_source stop) {

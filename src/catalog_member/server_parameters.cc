@@ -7,19 +7,15 @@
 namespace fta::catalog_member {
 namespace {
 
-constexpr int kToolConnectionCount = 64;
-
 std::string format_megabytes(int64_t byte_count) { return fmt::format("{}MB", byte_count >> 20); }
 
 }  // namespace
 
 std::map<std::string, std::string> make_server_parameters(const Members& members) {
   const Settings& settings = members.get_settings();
-  const int64_t process_count = settings.buffer_nodes + settings.tape_servers + settings.schedulers;
-  // Each process also has control connections, and leaves backends behind when it abandons a call.
-  const int64_t connection_count = process_count * (settings.catalog_connections + 4);
   std::map<std::string, std::string> parameters = {
-      {"max_connections", std::to_string(connection_count + kToolConnectionCount)},
+      // The catalog server's pool, as many backends that it has abandoned, verification passes and tools.
+      {"max_connections", "160"},
       {"shared_buffers", format_megabytes(settings.catalog_shared_buffers_bytes)},
       {"max_wal_size", format_megabytes(settings.catalog_max_wal_bytes)},
       {"wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes / 2)},
@@ -36,8 +32,7 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       {"wal_sender_timeout", "15s"},
       {"wal_receiver_timeout", "15s"},
       {"deadlock_timeout", "100ms"},
-      // After a vacuum or an ANALYZE, every backend plans its statements on that table again (journal/scale-out.md).
-      {"autovacuum_naptime", fmt::format("{}s", std::clamp<int64_t>(process_count / 8, 2, 60))},
+      {"autovacuum_naptime", "2s"},
       {"autovacuum_max_workers", "12"},
       // Vacuum does not wait for the standby, so commits queue behind its WAL. This is 80 MB/s of dirtied pages.
       {"autovacuum_vacuum_cost_limit", "400"},

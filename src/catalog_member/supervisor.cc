@@ -7,6 +7,7 @@
 #include "catalog_member/member_process.h"
 #include "catalog_member/order_executor.h"
 #include "catalog_member/server_log.h"
+#include "catalog_server/server.h"
 #include "http/server.h"
 
 namespace fta::catalog_member {
@@ -40,8 +41,9 @@ VerifierOptions make_verifier_options(const Members& members, const NodeConfig& 
 // Connects the election, its executor and the verifier, and answers the requests of other members and of operators.
 class Supervisor {
  public:
-  Supervisor(Members& members, const NodeConfig& node, const MemberDirectory& directory)
-      : members_(members),
+  Supervisor(const ClusterConfig& config, Members& members, const NodeConfig& node, const MemberDirectory& directory)
+      : config_(config),
+        members_(members),
         node_(node),
         directory_(directory),
         verifier_(make_verifier_options(members, node, directory)) {}
@@ -55,12 +57,14 @@ class Supervisor {
   MemberState get_member_state();
   bool should_replace_copy(const std::string& primary, int stall_count);
 
+  const ClusterConfig& config_;
   Members& members_;
   const NodeConfig& node_;
   const MemberDirectory& directory_;
   Verifier verifier_;
   std::mutex mutex_;
   ExecutorState executor_state_;
+  std::unique_ptr<catalog_server::Server> catalog_server_;
   std::unique_ptr<ElectionRunner> runner_;
 };
 
@@ -69,6 +73,8 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
   Postgresql postgresql(members_, node_, directory_, log->get_descriptor());
   FTA_TRY(postgresql.check_version());
   FTA_TRY(postgresql.prepare_directory());
+  catalog_server::ServerOptions server_options{config_, node_, make_superuser_parameters(members_, node_)};
+  catalog_server_ = FTA_TRY(catalog_server::Server::start(std::move(server_options)));
   runner_ = FTA_TRY(ElectionRunner::start(members_, node_, directory_, postgresql.is_new(),
                                           std::bind_front(&Supervisor::announce_role, this)));
   const Settings& settings = members_.get_settings();
@@ -85,7 +91,12 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
       .execute_orders(stop);
 }
 
-void Supervisor::announce_role(const ElectionStatus&) {}
+void Supervisor::announce_role(const ElectionStatus& status) {
+  std::vector<NodeConfig> nodes = members_.get_nodes();
+  std::erase_if(nodes,
+                [&](const NodeConfig& node) { return std::ranges::count(status.members.names, node.name) == 0; });
+  catalog_server_->set_role({status.term, status.role == ElectionRole::primary, std::move(nodes)});
+}
 
 Status Supervisor::handle_request(http::Exchange& exchange) {
   const std::string expected = "Bearer " + members_.get_secrets().supervisor_token;
@@ -116,6 +127,7 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
 
 void Supervisor::report_state(const ExecutorState& state) {
   ServerState server = state.server;
+  server.is_stalled = catalog_server_->get_stall_s() > Election::kResignTimeoutS;
   server.is_verified = verifier_.get_state().is_verified;
   runner_->update_election([&](Election& election) { election.record_server_state(server); });
   {
@@ -191,7 +203,7 @@ Status run_catalog_member(const std::filesystem::path& config_path, const std::s
   std::stop_source stop;
   const std::jthread signal_thread = watch_stop_signals(stop);
   Members members(config, std::move(secrets));
-  return Supervisor(members, *node, directory).supervise_member(stop.get_token());
+  return Supervisor(config, members, *node, directory).supervise_member(stop.get_token());
 }
 
 }  // namespace fta::catalog_member

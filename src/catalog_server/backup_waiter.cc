@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/clock.h"
+#include "common/json.h"
 
 namespace fta::catalog_server {
 namespace {

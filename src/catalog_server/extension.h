@@ -39,7 +39,8 @@ class Extension {
   virtual ~Extension() = default;
 
   // Sees each call of a client before admission. Returns the answer as JSON text, or else nothing to pass `request`,
-  // which it may change, to the SQL function. `node_name` is empty for a tool.
+  // which it may change, to the SQL function. `node_name` is empty for a tool. The client repeats the call after
+  // the error `unavailable`.
   virtual std::optional<Result<std::string>> intercept_call(const std::string& node_name, const std::string& function,
                                                             std::string& request) = 0;
 

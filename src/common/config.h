@@ -29,15 +29,14 @@ struct TopologySettings {
 };
 
 struct CatalogSettings {
-  int catalog_connections = 8;  // Per process; opened on demand.
-  double catalog_wait_s = 30;   // How long a request waits for a catalog failover.
+  double catalog_wait_s = 30;  // How long a request waits for a catalog failover.
   double heartbeat_interval_s = 0.5;
   double lease_timeout_s = 3;
   double stall_timeout_s = 60;        // See node/watchdog.h.
   bool backup_is_synchronous = true;  // With backup nodes, a catalog call returns once one has its WAL.
   double backup_interval_s = 86'400;  // Between base backups.
-  FTA_FIELDS(CatalogSettings, backup_is_synchronous, backup_interval_s, catalog_connections, catalog_wait_s,
-             heartbeat_interval_s, lease_timeout_s, stall_timeout_s)
+  FTA_FIELDS(CatalogSettings, backup_is_synchronous, backup_interval_s, catalog_wait_s, heartbeat_interval_s,
+             lease_timeout_s, stall_timeout_s)
 };
 
 struct CatalogMemberSettings {

@@ -224,6 +224,14 @@ Result<std::string> run_child(const std::vector<std::string>& arguments, std::st
   return output;
 }
 
+Status raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("get", "RLIMIT_NOFILE");
+  limit.rlim_cur = limit.rlim_max;
+  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("raise", "RLIMIT_NOFILE");
+  return {};
+}
+
 bool is_child_running(pid_t pid) {
   while (::waitpid(-1, nullptr, WNOHANG) > 0) continue;
   return ::waitpid(pid, nullptr, WNOHANG) == 0;

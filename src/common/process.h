@@ -62,6 +62,9 @@ Result<std::string> run_child(const std::vector<std::string>& arguments, std::st
 // Reaps the children that have exited, and returns false if `pid` is not a running child.
 bool is_child_running(pid_t pid);
 
+// Lets this process open as many descriptors as its hard limit allows.
+Status raise_descriptor_limit();
+
 // Searches PATH unless `name` contains a slash.
 Result<std::filesystem::path> find_program(const std::string& name);
 

@@ -83,7 +83,8 @@ Result<double> parse_quantity(std::string_view key, std::string_view text) {
 
 Status assign_setting(Settings& settings, std::string_view key, const json::value& value) {
   // The cluster directories and inventories of release 0.1.0 contain these.
-  constexpr std::array kObsoleteKeys = {"catalog_leader_ttl_s", "python_program", "etcd_program"};
+  constexpr std::array kObsoleteKeys = {"catalog_connections", "catalog_leader_ttl_s", "python_program",
+                                        "etcd_program"};
   if (std::ranges::count(kObsoleteKeys, key) > 0) return {};
   Status status = make_error(ErrorCode::invalid_argument, "unknown key \"{}\"", key);
   visit_settings(settings, [&](const char* name, auto& field) {
@@ -111,7 +112,6 @@ Status validate_settings(const Settings& settings) {
                                                   {"tape_capacity_bytes", 1},
                                                   {"drive_rate_bytes_per_s", 1},
                                                   {"tape_copies", 1},
-                                                  {"catalog_connections", 1},
                                                   {"max_connections", 1},
                                                   {"catalog_wait_s", 0.01},
                                                   {"idle_timeout_s", 0.01},

@@ -10,7 +10,6 @@ namespace fta::control_bench {
 namespace {
 
 constexpr double kStallTimeoutS = 120;
-constexpr int kLoadConnectionCount = 32;
 constexpr int64_t kBlankTapeCount = 1000;
 
 Status measure_audit(const Run& run, const FileSets&) {
@@ -77,8 +76,7 @@ Status print_peak_memory(const Run& run) {
 }
 
 Status run_measures(const Options& options, bool is_new_cluster, const std::stop_token& stop) {
-  ClusterConfig config = FTA_TRY(launcher::read_cluster_config(options.directory));
-  config.settings.catalog_connections = kLoadConnectionCount;
+  const ClusterConfig config = FTA_TRY(launcher::read_cluster_config(options.directory));
   const FileSets sets = FTA_TRY(plan_file_sets(options, config.settings.tape_copies));
   const auto authority = FTA_TRY(auth::TokenAuthority::load(config));
   client::Client client(FTA_TRY(client::load_client_options(options.directory)));

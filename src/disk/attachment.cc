@@ -38,10 +38,9 @@ Status raise_alarm(const Disk& disk, const std::string& alarm, catalog::Catalog&
 }
 
 File wait_for_disk(const Disk& disk, const ClusterConfig& config, const NodeConfig& node, const fs::path& alarm_path) {
-  catalog::Catalog catalog(config, {.node_name = node.name,
-                                    .on_halt = catalog::exit_with_alarm,
-                                    .waits_for_backup = node.role != Role::backup,
-                                    .schema_update = catalog::SchemaUpdate::replace});
+  catalog::Catalog catalog(
+      config,
+      {.node_name = node.name, .on_halt = catalog::exit_with_alarm, .waits_for_backup = node.role != Role::backup});
   for (std::string logged_alarm;; sleep_for(kAdmissionIntervalS)) {
     Result<File> alarm_file = File::open(alarm_path, O_WRONLY | O_CREAT);  // Before the check: see get_alarm_path.
     Result<File> identity_file = enter_disk(disk, catalog);

@@ -62,6 +62,7 @@ Status check_conditions_are_supported(const http::Request& request, bool is_muta
 Status handle_request(Gateway& gateway, http::Exchange& exchange) {
   const http::Request& request = exchange.get_request();
   const auto principal = FTA_TRY(authenticate_request(gateway, request));
+  const catalog::UserScope user_scope(principal->subject);
   const Call call{gateway, exchange, *principal, FTA_TRY(normalize_path(request.path))};
   const auto handler = std::ranges::find(kMethodHandlers, request.method, &MethodHandler::method);
   const bool is_mutation = handler != kMethodHandlers.end() && handler->is_mutation;

@@ -149,8 +149,7 @@ Status Socket::start_tls(const TlsContext& context, const std::string& expected_
   tls_ = SSL_new(context.get());
   FTA_CHECK(tls_ != nullptr && SSL_set_fd(tls_, descriptor_) == 1);
   const bool is_client = !expected_host.empty();
-  if (is_client && X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_), expected_host.c_str()) != 1 &&
-      (SSL_set1_host(tls_, expected_host.c_str()) != 1 || SSL_set_tlsext_host_name(tls_, expected_host.c_str()) != 1)) {
+  if (is_client && !expect_tls_host(tls_, expected_host)) {
     return make_failure("TLS handshake with", "invalid host name");
   }
   const auto result =

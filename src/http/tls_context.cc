@@ -22,6 +22,11 @@ TlsContext create_tls_context(const SSL_METHOD* method) {
 
 }  // namespace
 
+bool expect_tls_host(SSL* tls, const std::string& host) {
+  return X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls), host.c_str()) == 1 ||
+         (SSL_set1_host(tls, host.c_str()) == 1 && SSL_set_tlsext_host_name(tls, host.c_str()) == 1);
+}
+
 std::string describe_tls_error() {
   const unsigned long number = ERR_get_error();
   ERR_clear_error();

@@ -16,6 +16,9 @@ Result<TlsContext> create_server_tls_context(const std::string& certificate_file
 // An empty `ca_file` selects the system's authorities.
 Result<TlsContext> create_client_tls_context(const std::string& ca_file);
 
+// Makes a client accept only a certificate for `host`, a name or an address. Returns false if `host` is invalid.
+bool expect_tls_host(SSL* tls, const std::string& host);
+
 // Describes and clears this thread's OpenSSL error.
 std::string describe_tls_error();
 

@@ -6,17 +6,19 @@ namespace fta::node {
 
 void NodeContext::add_route(std::string method, std::string path, auth::Permission permission,
                             std::function<Status(http::Exchange&, const auth::Principal&)> handler) const {
-  router.add_route(std::move(method), std::move(path),
-                   [*this, permission, handler = std::move(handler)](http::Exchange& exchange) -> Status {
-                     const auto principal = FTA_TRY(authenticate_request(exchange.get_request()));
-                     FTA_TRY(principal->require_permission(permission));
-                     if (permission == auth::Permission::internal) {
-                       // A gateway with a slow client reads in rare bursts, and a timeout would release its replica
-                       // (P4).
-                       exchange.set_reader_liveness_check(std::bind_front(is_sender_alive, *this, principal->subject));
-                     }
-                     return handler(exchange, *principal);
-                   });
+  router.add_route(
+      std::move(method), std::move(path),
+      [*this, permission, handler = std::move(handler)](http::Exchange& exchange) -> Status {
+        const auto principal = FTA_TRY(authenticate_request(exchange.get_request()));
+        FTA_TRY(principal->require_permission(permission));
+        if (permission == auth::Permission::internal) {
+          // A gateway with a slow client reads in rare bursts, and a timeout would release its replica
+          // (P4).
+          exchange.set_reader_liveness_check(std::bind_front(is_sender_alive, *this, principal->subject));
+        }
+        const catalog::UserScope user_scope(permission == auth::Permission::internal ? "" : principal->subject);
+        return handler(exchange, *principal);
+      });
 }
 
 http::ClientOptions make_client_options(const ClusterConfig& config, std::string bearer_token) {

@@ -224,13 +224,6 @@ def test_claim_leaves_a_dataset_to_its_tape_only_while_drives_are_spare(catalog)
     assert claim_paths(first) == (["/b/3"], False)
 
 
-def test_catalog_behind_a_node_halts_the_cluster(catalog):
-    request = {"cluster_id": "c1", "node_name": "buffer-0", "position": {"heartbeat_count": 1, "transaction_id": 0}}
-    assert catalog.call("check_catalog", **request) == {}
-    assert catalog.call("check_catalog", **request | {"position": {"heartbeat_count": 2}})["error_code"] == "halted"
-    assert catalog.call("send_heartbeat", **catalog.buffers[1])["error_code"] == "halted"
-
-
 def test_import_records_archived_files(catalog):
     prefix = catalog.require("begin_import")["incarnation"] << 36
     catalog.require("import_tapes", tape_ids=[4, 1], capacity_bytes=999, files=[

@@ -17,29 +17,29 @@ def simulate_other_version(cluster):
 
 
 @pytest.mark.settings(backup_nodes=1)
-def test_only_a_starting_node_replaces_the_functions(cluster):
+def test_only_a_new_primary_replaces_the_functions(cluster):
     simulate_other_version(cluster)
-    cluster.wait_for_leader("scheduler")
-    cluster.up()
+    cluster.kill("scheduler-1", "backup-0")
+    cluster.up().write_file("/file", b"content")
     assert get_functions_checksum(cluster) == 0
-    cluster.kill(cluster.wait_for_leader("catalog"))  # The backup node checks the next primary.
-    cluster.write_file("/file", b"content")
-    assert get_functions_checksum(cluster) == 0
-    cluster.kill("scheduler-1")
-    assert get_functions_checksum(cluster.up()) != 0
+    cluster.kill(cluster.wait_for_leader("catalog"))
+    assert cluster.read_file("/file") == b"content"
+    assert get_functions_checksum(cluster) != 0
 
 
-def test_replacement_of_the_functions_behind_a_reader_lets_writes_pass(cluster):
+def test_replacement_of_the_functions_is_repeated_until_a_reader_has_ended(cluster):
     simulate_other_version(cluster)
-    cluster.kill("scheduler-1")
-    with contextlib.closing(cluster.connect_to_catalog()) as reader:
-        reader.cursor().execute("BEGIN; LOCK public.files IN ACCESS SHARE MODE")
-        cluster.start("scheduler-1")
-        wait_until(lambda: cluster.query_catalog(
-            "SELECT 1 FROM pg_locks WHERE relation = 'public.files'::regclass AND NOT granted"), description="the DROP")
-        cluster.write_file("/file", b"content")
+    primary = cluster.wait_for_leader("catalog")
+    with contextlib.ExitStack() as stack:
+        for name in set(cluster.get_node_names("catalog")) - {primary}:
+            reader = stack.enter_context(contextlib.closing(cluster.connect_to_catalog(name)))
+            reader.cursor().execute("BEGIN; LOCK public.files IN ACCESS SHARE MODE")
+        cluster.kill(primary)
+        successor = cluster.wait_for_leader("catalog", primary)
+        wait_until(lambda: "lock timeout" in cluster.read_log(successor), description="the DROP's timeout")
         assert get_functions_checksum(cluster) == 0
-    wait_until(lambda: get_functions_checksum(cluster), description="the new functions")
+    cluster.write_file("/file", b"content")
+    assert get_functions_checksum(cluster) != 0
 
 
 def test_catalog_starts_after_its_limits_are_lowered(make_cluster):

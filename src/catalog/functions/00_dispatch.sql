@@ -1,43 +1,54 @@
 -- The entry point of every transaction, and what all operations share. Files are loaded in name order.
 
 -- Calls fta.FUNCTION_NAME_batch if it exists. Otherwise calls fta.FUNCTION_NAME for each request, after
--- fta.lock_for_FUNCTION_NAME if a batch has one. Returns [transaction id, response...]. The settings pin every plan to
--- index lookups, because a plan that is cached while a queue is empty must still be good when it has millions of rows.
+-- fta.lock_for_FUNCTION_NAME if a batch has one. Returns [LSN, response...], with a tab before each response. The
+-- settings pin every plan to index lookups, because a plan that is cached while a queue is empty must still be good
+-- when it has millions of rows.
 CREATE FUNCTION execute_batch(function_name text, requests jsonb, requires_standby boolean) RETURNS text
 LANGUAGE plpgsql
-SET search_path = fta, public SET plan_cache_mode = force_generic_plan SET jit = off SET lock_timeout = '20s'
+SET search_path = fta, public SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off SET enable_bitmapscan = off SET enable_hashjoin = off SET enable_mergejoin = off
 SET max_parallel_workers_per_gather = 0 SET work_mem = '64MB' AS $$
-DECLARE responses text;
+DECLARE responses text[];
 BEGIN
   IF requires_standby AND current_setting('synchronous_standby_names') = '' THEN
     RAISE cannot_connect_now USING MESSAGE = 'the primary has no synchronous standby';
   END IF;
   IF to_regproc(function_name || '_batch') IS NOT NULL THEN
-    EXECUTE format('SELECT array_to_string(fta.%I($1), '','')', function_name || '_batch') INTO responses USING requests;
+    EXECUTE format('SELECT fta.%I($1)::text[]', function_name || '_batch') INTO responses USING requests;
   ELSE
     IF jsonb_array_length(requests) > 1 AND to_regproc('lock_for_' || function_name) IS NOT NULL THEN
       EXECUTE format('SELECT fta.%I($1)', 'lock_for_' || function_name) USING requests;
     END IF;
-    EXECUTE format('SELECT string_agg(fta.%I(request)::text, '','') FROM jsonb_array_elements($1) request', function_name)
+    EXECUTE format('SELECT array_agg(fta.%I(request)::text) FROM jsonb_array_elements($1) request', function_name)
       INTO responses USING requests;
   END IF;
   -- A lost row can make a function return null, which would shift the responses of the other requests.
-  IF json_array_length(('[' || responses || ']')::json) IS DISTINCT FROM jsonb_array_length(requests) THEN
+  IF num_nonnulls(VARIADIC responses) IS DISTINCT FROM jsonb_array_length(requests) THEN
     RAISE data_corrupted USING MESSAGE = function_name || ' has no response for one of its requests';
   END IF;
   -- R1: this WAL record makes the commit wait for the standby, even if the batch only read.
   SET LOCAL synchronous_commit = on;
-  PERFORM pg_logical_emit_message(true, 'fta', '');
-  RETURN '[' || pg_current_xact_id() || ',' || responses || ']';
+  RETURN '[' || pg_logical_emit_message(true, 'fta', '') - '0/0' || E',\t' || array_to_string(responses, E',\t') || ']';
 END $$;
 
--- For Lane::unreplicated.
-CREATE FUNCTION execute_unreplicated(function_name text, requests jsonb) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE responses text := fta.execute_batch(function_name, requests, false);
+-- The catalog server's statement. Returns the topics to wake, a tab, and the result of execute_batch.
+CREATE FUNCTION serve_batch(function_name text, requests jsonb, requires_standby boolean, is_replicated boolean,
+                            lock_timeout text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  setting text := set_config('lock_timeout', lock_timeout, true);  -- An assignment is cheaper than PERFORM.
+  responses text := fta.execute_batch(function_name, requests, requires_standby);
 BEGIN
-  SET LOCAL synchronous_commit = off;
-  RETURN responses;
+  IF NOT is_replicated THEN SET LOCAL synchronous_commit = off; END IF;
+  RETURN concat(trim(current_setting('fta.topics', true), ','), E'\t', responses);
+END $$;
+
+-- After the commit, the server wakes the clients that subscribe to `topic`, which has no comma. It is only a hint.
+-- NOTIFY would hold a global lock during the wait for the standbys.
+CREATE FUNCTION wake_subscribers(topic text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE topics text := coalesce(nullif(current_setting('fta.topics', true), ''), ',');
+BEGIN
+  IF strpos(topics, ',' || topic || ',') = 0 THEN topics := set_config('fta.topics', topics || topic || ',', true); END IF;
 END $$;
 
 -- An expected failure is a value, not an exception, so that the rest of the batch commits. Return it before any change.

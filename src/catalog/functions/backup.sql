@@ -30,26 +30,6 @@ BEGIN
   RETURN jsonb_build_object('lsn', coalesce(backup_lsn - '0/0', 0), 'halt_message', check_halt()->'error_message');
 END $$;
 
--- Called after a commit, outside execute_batch. Returns once a backup node has flushed the WAL written so far.
--- A standby must have it too: while Patroni has named none, a backup node's stream could confirm the commit (R8).
-CREATE FUNCTION wait_for_backup(needs_backup boolean, needs_standby boolean) RETURNS jsonb LANGUAGE plpgsql
-SET search_path = fta, public AS $$
-DECLARE
-  target_lsn pg_lsn := pg_current_wal_flush_lsn();
-  is_on_backup boolean;
-  is_on_standby boolean;
-BEGIN
-  WHILE clock_timestamp() < statement_timestamp() + interval '1.5 s' LOOP
-    SELECT bool_or(starts_with(slot_name, 'fta_backup_')), bool_or(NOT starts_with(slot_name, 'fta_backup_'))
-    INTO is_on_backup, is_on_standby FROM pg_get_replication_slots() WHERE restart_lsn >= target_lsn;
-    IF (is_on_backup OR NOT needs_backup) AND (is_on_standby OR NOT needs_standby) THEN RETURN '{}'; END IF;
-    IF check_halt() IS NOT NULL THEN RETURN check_halt(); END IF;  -- The backup nodes have exited.
-    PERFORM pg_sleep(0.001);
-  END LOOP;
-  RETURN make_error('unavailable', CASE WHEN needs_backup AND is_on_backup IS NOT TRUE THEN 'no backup node' ELSE 'no standby' END
-                                   || ' has received the commit');
-END $$;
-
 -- See BackupStatus in status_operations.h. The last report of a node that is down stays, so its age keeps growing.
 CREATE FUNCTION get_backup_status() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN

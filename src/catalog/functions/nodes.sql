@@ -11,24 +11,6 @@ BEGIN
   SELECT 1, 0, '', true, get_time(), class_id FROM storage_classes;
 END $$;
 
--- R7: the first call on every connection. The first node to find the catalog behind it halts all the others.
-CREATE FUNCTION check_catalog(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE
-  recorded_count bigint := coalesce((SELECT (SELECT heartbeat_count FROM incarnations WHERE incarnation = nodes.incarnation)
-                                     FROM nodes WHERE name = request->>'node_name'), 0);
-BEGIN
-  IF (SELECT cluster_id FROM cluster) <> request->>'cluster_id' THEN
-    RETURN make_error('halted', format('the catalog belongs to cluster %s, not %s', (SELECT cluster_id FROM cluster),
-                                       request->>'cluster_id'));
-  END IF;
-  IF recorded_count < (request#>'{position,heartbeat_count}')::bigint
-     OR pg_current_xact_id()::text::bigint <= (request#>'{position,transaction_id}')::bigint THEN
-    PERFORM halt_cluster(jsonb_build_object('reason', format(
-      'the catalog is older than what node %s has seen (%s)', request->>'node_name', request->'position')));
-  END IF;
-  RETURN coalesce(check_halt(), '{}');
-END $$;
-
 CREATE FUNCTION check_halt() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT make_error('halted', halt_reason) FROM cluster WHERE halt_reason IS NOT NULL);

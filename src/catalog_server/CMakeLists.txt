@@ -1,0 +1,1 @@
+fta_add_module(catalog_server LIBRARIES fta_auth fta_catalog fta_common fta_http)

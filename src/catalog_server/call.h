@@ -1,0 +1,52 @@
+// A call from its arrival until its answer, and the transactions that carry calls.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/operation.h"
+#include "common/result.h"
+
+namespace fta::catalog_server {
+
+struct Call {
+  std::string function;
+  catalog::Lane lane = catalog::Lane::single;
+  std::string user;  // Empty for the cluster's own work.
+  std::string request;
+  double arrived_at_s = 0;
+  double deadline_s = 0;
+  bool waits_for_backup = false;
+  std::weak_ptr<const void> caller;
+  std::function<void(Result<std::string_view>)> respond;  // Called once. It must not block.
+
+  // True if nobody waits for the answer any longer.
+  bool has_expired(double now_s) const { return now_s > deadline_s || caller.expired(); }
+};
+
+// In the order of priority.
+enum class WorkClass {
+  control,    // Sessions and leases.
+  split,      // A part of a batch that failed or met a lock.
+  node,       // Drives, buffer nodes and the scheduler.
+  lock_wait,  // One batched call that has met a lock.
+  shared,     // Users, and the cluster's own bulk work, in fair shares.
+};
+inline constexpr size_t kWorkClassCount = 5;
+
+// Calls of one function and lane, for one transaction.
+struct Batch {
+  WorkClass work_class = WorkClass::shared;
+  std::vector<Call> calls;  // Not empty.
+
+  const std::string& get_function() const { return calls.front().function; }
+  catalog::Lane get_lane() const { return calls.front().lane; }
+};
+
+inline bool is_batched(catalog::Lane lane) {
+  return lane == catalog::Lane::batched || lane == catalog::Lane::paced || lane == catalog::Lane::control;
+}
+
+}  // namespace fta::catalog_server

@@ -1,0 +1,216 @@
+#include "catalog_server/dispatcher.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/clock.h"
+
+namespace fta::catalog_server {
+namespace {
+
+using catalog::Lane;
+
+// How long after a replicated commit Lane::unreplicated skips the wait. The leader's uptime, which expires pins and
+// idempotency keys, must not advance while clients cannot commit.
+constexpr double kUnreplicatedWindowS = 1;
+
+constexpr double kUnbatchedLockTimeoutS = 20;
+constexpr double kLockWaitTurnS = 1;
+// A batch waits for a lock long enough for a few other batches to commit. A longer wait is one request's problem.
+constexpr double kMinBatchLockTimeoutS = 0.05;
+constexpr double kLockTimeoutBatchCount = 4;
+constexpr double kAverageWeight = 0.05;
+constexpr size_t kSplitPartCount = 4;
+
+constexpr double kExpiryIntervalS = 0.1;
+
+// A backend is given up, and replaced, once its calls have all expired and it has run for this long.
+constexpr double kMinAbandonDelayS = 30;
+
+tl::unexpected<Error> make_stopped_error() {
+  return make_error(ErrorCode::unavailable, "this member is no longer the primary");
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(const ClusterConfig& config, const NodeConfig& member, BackendPool& pool,
+                       CommitObserver observe_commit)
+    : pool_(pool),
+      observe_commit_(std::move(observe_commit)),
+      backup_timeout_s_(config.settings.catalog_wait_s),
+      backup_waiter_(config, member),
+      queue_(static_cast<int>(std::thread::hardware_concurrency())),
+      timer_thread_([this] { run_timers(); }),
+      backup_thread_([this] { run_backup_waits(); }) {}
+
+Dispatcher::~Dispatcher() {
+  request_stop();
+  std::unique_lock lock(mutex_);
+  timer_changed_.notify_all();
+  changed_.notify_all();
+  changed_.wait(lock, [&] { return job_count_ == 0; });
+}
+
+void Dispatcher::submit_call(Call call) {
+  std::unique_lock lock(mutex_);
+  const Status status = is_stopped_ ? make_stopped_error() : queue_.push_call(call);
+  if (status) return start_batches();
+  lock.unlock();
+  call.respond(tl::unexpected(status.error()));
+}
+
+// Starts the batches that were delayed, and answers expired calls.
+void Dispatcher::run_timers() {
+  for (bool is_stopped = false; !is_stopped;) {
+    std::unique_lock lock(mutex_);
+    while (!is_stopped_ && get_monotonic_s() < timer_at_s_) {
+      timer_changed_.wait_for(lock, Seconds(timer_at_s_ - get_monotonic_s()));
+    }
+    timer_at_s_ = get_monotonic_s() + kExpiryIntervalS;
+    start_batches();
+    is_stopped = is_stopped_;
+    const std::vector<Call> calls = queue_.remove_expired_calls(is_stopped ? INFINITY : get_monotonic_s());
+    lock.unlock();
+    for (const Call& call : calls) {
+      call.respond(is_stopped ? make_stopped_error()
+                              : make_error(ErrorCode::unavailable, "the call expired in the queue"));
+    }
+  }
+}
+
+void Dispatcher::set_replay_lagging(bool is_lagging) {
+  const std::lock_guard lock(mutex_);
+  queue_.set_replay_lagging(is_lagging);
+}
+
+void Dispatcher::set_read_only_functions(std::set<std::string> functions) {
+  const std::lock_guard lock(mutex_);
+  queue_.set_read_only_functions(std::move(functions));
+}
+
+// Precondition: mutex_ is held.
+void Dispatcher::start_batches() {
+  while (!is_stopped_) {
+    std::optional<Batch> next = queue_.pop_batch(get_monotonic_s());
+    if (!next) break;
+    ++job_count_;
+    const auto batch = std::make_shared<Batch>(std::move(*next));
+    pool_.start_job(batch->get_function(), std::bind_front(&Dispatcher::run_batch, this, batch));
+  }
+  if (queue_.get_next_start_at_s() < timer_at_s_) {
+    timer_at_s_ = queue_.get_next_start_at_s();
+    timer_changed_.notify_one();
+  }
+}
+
+TransactionOptions Dispatcher::select_options(const Batch& batch) const {
+  const bool is_replicated =
+      batch.get_lane() != Lane::unreplicated || get_monotonic_s() > confirmed_at_s_ + kUnreplicatedWindowS;
+  TransactionOptions options{is_replicated, is_replicated && requires_standby_,
+                             is_replicated && backup_waiter_.is_enabled(), kUnbatchedLockTimeoutS};
+  if (batch.work_class == WorkClass::lock_wait) {
+    options.lock_timeout_s = kLockWaitTurnS;
+  } else if (is_batched(batch.get_lane())) {
+    options.lock_timeout_s =
+        std::clamp(kLockTimeoutBatchCount * batch_duration_s_, kMinBatchLockTimeoutS, kLockWaitTurnS);
+  }
+  return options;
+}
+
+std::function<void()> Dispatcher::run_batch(const std::shared_ptr<Batch>& batch,
+                                            Result<catalog::Connection*> connection) {
+  const double started_at_s = get_monotonic_s();
+  const double abandon_at_s = std::max(started_at_s + kMinAbandonDelayS,
+                                       std::ranges::max_element(batch->calls, {}, &Call::deadline_s)->deadline_s);
+  Result<Commit> commit = connection.and_then([&](catalog::Connection* backend) -> Result<Commit> {
+    if (is_stopped_) return make_stopped_error();
+    return execute_transaction(*backend, *batch, select_options(*batch),
+                               [&] { return is_stopped_ || get_monotonic_s() > abandon_at_s; });
+  });
+  const double duration_s = get_monotonic_s() - started_at_s;
+  // By now PostgreSQL may be in a later term, whose LSNs must not be paired with this term's id.
+  if (is_stopped_) commit = make_stopped_error();
+  if (commit && is_batched(batch->get_lane()) && batch->work_class != WorkClass::lock_wait) {
+    batch_duration_s_ = std::lerp(batch_duration_s_.load(), duration_s, kAverageWeight);
+  }
+  const bool has_conflict = !commit && connection && has_met_conflict(**connection);
+  if (commit || has_conflict) progress_at_s_ = get_monotonic_s();
+  const bool has_failed_call = !commit && commit.error().code != ErrorCode::unavailable && batch->calls.size() > 1;
+  const bool needs_isolation = has_failed_call || (has_conflict && is_batched(batch->get_lane()));
+
+  return [this, batch, duration_s, needs_isolation, commit = std::move(commit)]() mutable {
+    release_batch(*batch, duration_s, needs_isolation);
+    if (commit) {
+      answer_batch(std::move(*batch), std::move(*commit));
+    } else {
+      for (const Call& call : batch->calls) call.respond(tl::unexpected(commit.error()));
+    }
+    const std::lock_guard lock(mutex_);
+    if (--job_count_ == 0 && is_stopped_) changed_.notify_all();
+  };
+}
+
+// With `needs_isolation`, moves the calls of `batch`, which was rolled back, into smaller batches. That finds the one
+// that fails or waits in a logarithmic number of transactions, while new batches go ahead.
+void Dispatcher::release_batch(Batch& batch, double duration_s, bool needs_isolation) {
+  const std::lock_guard lock(mutex_);
+  queue_.finish_batch(batch, duration_s);
+  if (needs_isolation && !is_stopped_) {
+    std::vector<Call> calls = std::exchange(batch.calls, {});
+    std::vector<Batch> parts(std::min(calls.size(), kSplitPartCount),
+                             {calls.size() == 1 ? WorkClass::lock_wait : WorkClass::split});
+    for (size_t index = 0; index < calls.size(); ++index) {
+      parts[index * parts.size() / calls.size()].calls.push_back(std::move(calls[index]));
+    }
+    for (Batch& part : parts) queue_.push_batch(std::move(part));
+  }
+  start_batches();
+}
+
+void Dispatcher::answer_batch(Batch batch, Commit commit) {
+  observe_commit_(batch.get_function(), commit.topics);
+  for (size_t index = 0; index < batch.calls.size(); ++index) {
+    if (!batch.calls[index].waits_for_backup) batch.calls[index].respond(commit.responses[index]);
+  }
+  if (std::ranges::none_of(batch.calls, &Call::waits_for_backup)) return;
+  CommittedBatch committed{std::move(batch), std::move(commit), get_monotonic_s()};
+  if (committed.commit.flush_lsn == 0) return answer_after_backup(committed, {});
+  const std::lock_guard lock(mutex_);
+  backup_waits_.push_back(std::move(committed));
+  changed_.notify_all();
+}
+
+void Dispatcher::answer_after_backup(const CommittedBatch& committed, const Status& backup_status) {
+  const auto& [batch, commit, committed_at_s] = committed;
+  if (backup_status && commit.lsn > 0) {
+    const std::lock_guard lock(mutex_);
+    confirmed_at_s_ = get_monotonic_s();
+    // Nothing acts on those commits, and in an idle cluster they would make every node save its position.
+    if (batch.get_lane() != Lane::unreplicated) confirmed_lsn_ = std::max(confirmed_lsn_.load(), commit.lsn);
+  }
+  for (size_t index = 0; index < batch.calls.size(); ++index) {
+    if (!batch.calls[index].waits_for_backup) continue;
+    const std::string_view response = commit.responses[index];
+    batch.calls[index].respond(backup_status.map([&] { return response; }));
+  }
+}
+
+// On a thread of its own, so that these waits hold no backend: a backup node needs one before it streams.
+void Dispatcher::run_backup_waits() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return !backup_waits_.empty() || (is_stopped_ && job_count_ == 0); });
+    if (backup_waits_.empty()) return;
+    const CommittedBatch committed = std::move(backup_waits_.front());
+    backup_waits_.pop_front();
+    lock.unlock();
+    const auto should_abandon = [&] {
+      return is_stopped_ || get_monotonic_s() > committed.committed_at_s + backup_timeout_s_;
+    };
+    answer_after_backup(committed, is_stopped_
+                                       ? make_stopped_error()
+                                       : backup_waiter_.wait_for_lsn(committed.commit.flush_lsn, should_abandon));
+  }
+}
+
+}  // namespace fta::catalog_server

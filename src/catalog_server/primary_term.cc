@@ -1,0 +1,187 @@
+#include "catalog_server/primary_term.h"
+
+#include <future>
+
+#include "catalog/schema.h"
+#include "common/clock.h"
+#include "common/random.h"
+
+namespace fta::catalog_server {
+namespace {
+
+using catalog::MessageKind;
+using catalog::OpenSession;
+
+constexpr double kOwnCallTimeoutS = 30;
+constexpr double kLagCheckIntervalS = 0.25;
+constexpr double kProbeIntervalS = 0.5;
+// A standby replays this much in about a quarter of a second, which a promotion would have to wait for.
+constexpr int64_t kMaxReplayLagBytes = 8 << 20;
+
+// The least lag counts, so that a member that is catching up, or is paused, slows nobody.
+constexpr const char* kReplayLagSql = "SELECT coalesce(min(flush_lsn - replay_lsn), 0) FROM pg_stat_get_wal_senders()";
+
+// Returns a BeginTerm. The end of a term is its timeline's switch point, not the first LSN of the next term: a
+// restored catalog writes WAL in between.
+constexpr const char* kHistorySql = R"(
+SELECT json_build_object('timeline', ('x' || name)::bit(32)::bigint, 'end_lsns', (
+  SELECT json_object_agg(fields[1], fields[2])
+  FROM regexp_matches(pg_read_file('pg_wal/' || name || '.history', 0, 16777216, true), '^(\d+)\t(\S+)', 'gn') fields))
+FROM left(pg_walfile_name(pg_current_wal_insert_lsn()), 8) name)";
+
+// See terms.sql.
+struct BeginTerm {
+  FTA_OPERATION(begin_term, single, std::vector<std::string>)
+  std::string term_id;
+  int64_t timeline = 0;
+  std::map<std::string, std::string> end_lsns;
+  FTA_FIELDS(BeginTerm, term_id, timeline, end_lsns)
+};
+
+}  // namespace
+
+PrimaryTerm::PrimaryTerm(const ServerOptions& options, BackendPool& pool)
+    : options_(options),
+      term_id_(generate_random_id()),
+      dispatcher_(options.config, options.member, pool, std::bind_front(&PrimaryTerm::observe_commit, this)) {}
+
+PrimaryTerm::~PrimaryTerm() {
+  request_stop();
+  threads_.clear();
+  std::unique_ptr<Extension> extension;  // Destroyed after the unlock, because it joins threads.
+  const std::lock_guard lock(extension_mutex_);
+  extension.swap(extension_);
+}
+
+Status PrimaryTerm::begin() {
+  const std::string script = FTA_TRY(catalog::make_migration_script(options_.config));
+  FTA_TRY(call_function("", catalog::Lane::utility, script, catalog::kUtilityTimeoutS));
+  auto request = FTA_TRY(query_as_superuser(kHistorySql).and_then(parse_json<BeginTerm>));
+  request.term_id = term_id_;
+  const std::vector<std::string> read_only_functions = FTA_TRY(call(request, kOwnCallTimeoutS));
+  dispatcher_.set_read_only_functions({read_only_functions.begin(), read_only_functions.end()});
+  threads_.push_back(run_periodically(kLagCheckIntervalS, [this](const auto&) { check_replay_lag(); }));
+  threads_.push_back(run_periodically(kProbeIntervalS, [this](const auto&) { probe_catalog(); }));
+  if (!options_.create_extension) return {};
+  std::unique_ptr<Extension> extension = FTA_TRY(options_.create_extension(*this));
+  const std::lock_guard lock(extension_mutex_);
+  extension_ = std::move(extension);
+  return {};
+}
+
+Result<std::string> PrimaryTerm::query_as_superuser(const std::string& sql) {
+  const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(kOwnCallTimeoutS);
+  const auto should_abandon = [&] { return dispatcher_.is_stopped() || is_overdue(); };
+  if (!superuser_connection_ || !superuser_connection_->is_reusable()) {
+    superuser_connection_ = FTA_TRY(catalog::Connection::open(options_.superuser_parameters, should_abandon));
+  }
+  return superuser_connection_->execute_prepared(sql, {}, should_abandon);
+}
+
+void PrimaryTerm::check_replay_lag() {
+  const int64_t lag_bytes = query_as_superuser(kReplayLagSql).and_then(parse_json<int64_t>).value_or(0);
+  dispatcher_.set_replay_lagging(lag_bytes > kMaxReplayLagBytes);
+}
+
+// Its commit shows that an idle server makes progress. After a halt, each client learns of it from its next session.
+void PrimaryTerm::probe_catalog() {
+  const auto response = call(OpenSession{options_.config.cluster_id}, kOwnCallTimeoutS);
+  if (response || response.error().code != ErrorCode::halted) return;
+  const std::lock_guard lock(clients_mutex_);
+  for (const auto& session : std::exchange(sessions_, {})) {
+    if (const auto client = session.lock()) client->channel.close();
+  }
+}
+
+Status PrimaryTerm::handle_message(const std::shared_ptr<const Client>& client, catalog::MessageHeader& header,
+                                   std::string_view body) {
+  if (header.kind != MessageKind::call && header.kind != MessageKind::subscribe) {
+    return make_error(ErrorCode::invalid_argument, "a client cannot send a {} message", get_name(header.kind));
+  }
+  std::unique_lock lock(clients_mutex_);
+  // It was meant for an earlier term. The client sends it again once it has this term's status.
+  if (!sessions_.contains(client) && header.name != OpenSession::kFunction) return {};
+  if (header.kind == MessageKind::subscribe) {
+    subscribers_[header.name].insert(client);
+    client->channel.send(
+        catalog::encode_message({.kind = MessageKind::push, .name = header.name, .term_id = term_id_}));
+  } else {
+    lock.unlock();
+    handle_call(client, header, body);
+  }
+  return {};
+}
+
+void PrimaryTerm::handle_call(const std::shared_ptr<const Client>& client, catalog::MessageHeader& header,
+                              std::string_view body) {
+  std::string request(body);
+  // The extension is set before the first message, and removed after the last.
+  if (const auto response =
+          extension_ ? extension_->intercept_call(client->hello.node_name, header.name, request) : std::nullopt) {
+    // It authorizes nothing, so it has no position. Only `unavailable` makes the client call again.
+    const bool is_final = !*response && response->error().code != ErrorCode::unavailable;
+    const Result<std::string> text = is_final ? catalog::format_error_response(response->error()) : *response;
+    return send_answer(*client, header.call_id, 0, text);
+  }
+  const bool opens_session = header.name == OpenSession::kFunction;
+  const auto respond = [this, opens_session, call_id = header.call_id,
+                        caller = std::weak_ptr(client)](const Result<std::string_view>& response) {
+    const auto recipient = caller.lock();
+    if (!recipient) return;
+    if (opens_session && response.and_then(catalog::parse_response)) {
+      const std::lock_guard lock(clients_mutex_);
+      sessions_.insert(caller);
+    }
+    send_answer(*recipient, call_id, dispatcher_.get_confirmed_lsn(), response);
+  };
+  const double now_s = get_monotonic_s();
+  dispatcher_.submit_call({std::move(header.name), header.lane, std::move(header.user), std::move(request), now_s,
+                           now_s + static_cast<double>(header.timeout_ms) / 1000,
+                           client->hello.waits_for_backup && !opens_session, client, respond});
+}
+
+void PrimaryTerm::send_answer(const Client& client, int64_t call_id, int64_t lsn,
+                              const Result<std::string_view>& response) const {
+  catalog::MessageHeader header{.kind = MessageKind::answer, .call_id = call_id, .term_id = term_id_, .lsn = lsn};
+  if (!response) header.error_code = response.error().code;
+  client.channel.send(catalog::encode_message(std::move(header), response ? *response : response.error().message));
+}
+
+void PrimaryTerm::remove_client(const std::shared_ptr<const Client>& client) {
+  const std::lock_guard lock(clients_mutex_);
+  sessions_.erase(client);
+  for (auto& [topic, subscribers] : subscribers_) subscribers.erase(client);
+}
+
+// These calls do not wait for the backup, whose nodes stream only once the term serves them.
+Result<json::value> PrimaryTerm::call_function(const std::string& function, catalog::Lane lane, std::string request,
+                                               double timeout_s) {
+  const auto promise = std::make_shared<std::promise<Result<std::string>>>();
+  std::future<Result<std::string>> answer = promise->get_future();
+  const double now_s = get_monotonic_s();
+  dispatcher_.submit_call(
+      {function, lane, "", std::move(request), now_s, now_s + timeout_s, false, promise,
+       [promise](const Result<std::string_view>& response) { promise->set_value(Result<std::string>(response)); }});
+  if (answer.wait_for(Seconds(timeout_s)) != std::future_status::ready) {
+    return make_error(ErrorCode::unavailable, "{} has not committed within {} s", function, timeout_s);
+  }
+  return answer.get().and_then(catalog::parse_response);
+}
+
+void PrimaryTerm::observe_commit(const std::string& function, std::span<const std::string> topics) {
+  if (const std::shared_lock lock(extension_mutex_); extension_) extension_->observe_commit(function, topics);
+  for (const std::string& topic : topics) publish(topic, "");
+}
+
+void PrimaryTerm::publish(std::string topic, std::string payload) {
+  const std::string message =
+      catalog::encode_message({.kind = MessageKind::push, .name = topic, .term_id = term_id_}, payload);
+  const std::lock_guard lock(clients_mutex_);
+  const auto entry = subscribers_.find(topic);
+  if (entry == subscribers_.end()) return;
+  for (const auto& subscriber : entry->second) {
+    if (const auto client = subscriber.lock()) client->channel.send(message);
+  }
+}
+
+}  // namespace fta::catalog_server

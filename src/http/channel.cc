@@ -1,0 +1,297 @@
+#include "http/channel.h"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/ssl.hpp>
+#include <boost/beast/websocket.hpp>
+#include <boost/beast/websocket/ssl.hpp>
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "common/clock.h"
+#include "http/tls_context.h"
+
+namespace fta::http {
+
+class ChannelEndpoint {
+ public:
+  virtual ~ChannelEndpoint() = default;
+  virtual void send(std::string_view data) = 0;
+  virtual void request_close(const char* reason) = 0;
+  virtual void mark_authenticated() = 0;
+};
+
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using Tcp = asio::ip::tcp;
+using Executor = asio::io_context::executor_type;
+using TcpSocket = Tcp::socket::rebind_executor<Executor>::other;
+using TlsSocket = beast::ssl_stream<TcpSocket>;
+
+constexpr double kConnectTimeoutS = 3;
+constexpr double kAuthenticationTimeoutS = 15;
+constexpr double kAcceptRetryDelayS = 0.05;
+constexpr size_t kMaxUnauthenticatedBytes = 16 << 10;
+constexpr size_t kMaxMessageBytes = size_t{1} << 30;
+constexpr size_t kMaxUnsentBytes = 256 << 20;
+constexpr size_t kRetainedBufferBytes = 64 << 10;
+
+auto to_duration(double duration_s) {
+  return std::chrono::duration_cast<asio::steady_timer::duration>(Seconds(duration_s));
+}
+
+// The kernel detects a lost peer, so that an idle connection costs neither process a wake-up. The short timeout also
+// limits the retransmission backoff that outlasts a partition.
+void configure_socket(int descriptor) {
+  constexpr std::array<std::array<int, 3>, 5> kOptions{{{IPPROTO_TCP, TCP_NODELAY, 1},
+                                                        {SOL_SOCKET, SO_KEEPALIVE, 1},
+                                                        {IPPROTO_TCP, TCP_KEEPIDLE, 3},
+                                                        {IPPROTO_TCP, TCP_KEEPINTVL, 1},
+                                                        {IPPROTO_TCP, TCP_USER_TIMEOUT, 6'000}}};
+  for (const auto& [level, name, value] : kOptions) ::setsockopt(descriptor, level, name, &value, sizeof value);
+  ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+}
+
+// Its pending operations own it.
+template <class Socket>
+class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_this<WebSocket<Socket>> {
+ public:
+  template <class... Arguments>
+  explicit WebSocket(std::shared_ptr<ChannelHandler> handler, Arguments&&... arguments)
+      : stream_(std::forward<Arguments>(arguments)...), handler_(std::move(handler)) {
+    stream_.binary(true);
+    stream_.auto_fragment(false);
+    stream_.write_buffer_bytes(kRetainedBufferBytes);
+    stream_.read_message_max(kMaxUnauthenticatedBytes);
+  }
+
+  void accept() {
+    secure_socket(asio::ssl::stream_base::server, [this] { stream_.async_accept(continue_with([this] { open(); })); });
+  }
+
+  void connect(const ChannelTarget& target) {
+    host_ = target.host;
+    if constexpr (kHasTls) {
+      if (!expect_tls_host(stream_.next_layer().native_handle(), host_)) return close("invalid host name");
+    }
+    resolver_.async_resolve(host_, std::to_string(target.port), Tcp::resolver::numeric_service,
+                            [self = this->shared_from_this()](beast::error_code error, const auto& addresses) {
+                              error ? self->close(error.message()) : self->connect_socket(addresses);
+                            });
+  }
+
+  void send(std::string_view data) override {
+    std::unique_lock lock(mutex_);
+    if (unsent_.size() > kMaxUnsentBytes) return request_close("the peer does not read");
+    unsent_.append(data);
+    if (std::exchange(is_writing_, true)) return;
+    lock.unlock();
+    asio::post(executor_, [self = this->shared_from_this()] { self->write_message(); });
+  }
+
+  void request_close(const char* reason) override {
+    asio::post(executor_, [self = this->shared_from_this(), reason] { self->close(reason); });
+  }
+
+  void mark_authenticated() override {
+    stream_.read_message_max(kMaxMessageBytes);
+    timer_.cancel();
+  }
+
+ private:
+  static constexpr bool kHasTls = std::is_same_v<Socket, TlsSocket>;
+
+  // Returns a completion handler that runs `step`, or closes the connection after an error.
+  template <class Step>
+  auto continue_with(Step step) {
+    return [self = this->shared_from_this(), step](beast::error_code error, const auto&...) {
+      if (error) self->close(error.message());
+      if (self->handler_) step();
+    };
+  }
+
+  void set_timeout(double timeout_s) {
+    timer_.expires_after(to_duration(timeout_s));
+    timer_.async_wait([self = this->shared_from_this()](beast::error_code error) {
+      if (!error) self->close("the connection attempt timed out");
+    });
+  }
+
+  void connect_socket(const Tcp::resolver::results_type& addresses) {
+    set_timeout(kConnectTimeoutS);
+    const auto upgrade = [this] { stream_.async_handshake(host_, "/", continue_with([this] { open(); })); };
+    asio::async_connect(beast::get_lowest_layer(stream_), addresses,
+                        continue_with([this, upgrade] { secure_socket(asio::ssl::stream_base::client, upgrade); }));
+  }
+
+  void secure_socket([[maybe_unused]] asio::ssl::stream_base::handshake_type side, const std::function<void()>& step) {
+    set_timeout(kAuthenticationTimeoutS);
+    configure_socket(beast::get_lowest_layer(stream_).native_handle());
+    if constexpr (kHasTls) {
+      stream_.next_layer().async_handshake(side, continue_with(step));
+    } else {
+      step();
+    }
+  }
+
+  void open() {
+    handler_->handle_open(Channel(this->weak_from_this()));
+    read_message();
+  }
+
+  void read_message() {
+    stream_.async_read(received_, continue_with([this] { deliver_message(); }));
+  }
+
+  void deliver_message() {
+    const Status status = handler_->handle_data({static_cast<const char*>(received_.data().data()), received_.size()});
+    if (!status) return close(status.error().message);
+    received_.clear();
+    if (received_.capacity() > kRetainedBufferBytes) received_.shrink_to_fit();
+    read_message();
+  }
+
+  void write_message() {
+    written_.clear();
+    if (written_.capacity() > kRetainedBufferBytes) written_.shrink_to_fit();
+    {
+      const std::lock_guard lock(mutex_);
+      written_.swap(unsent_);
+      is_writing_ = !written_.empty();
+    }
+    if (written_.empty() || !handler_) return;
+    stream_.async_write(asio::buffer(written_), continue_with([this] { write_message(); }));
+  }
+
+  void close(const std::string& reason) {
+    if (!handler_) return;
+    beast::close_socket(beast::get_lowest_layer(stream_));
+    timer_.cancel();
+    std::exchange(handler_, nullptr)->handle_close(reason);
+  }
+
+  beast::websocket::stream<Socket, false> stream_;
+  const Executor executor_ = stream_.get_executor();
+  Tcp::resolver resolver_{executor_};
+  asio::steady_timer timer_{executor_};
+  std::shared_ptr<ChannelHandler> handler_;  // Null once closed.
+  std::string host_;
+  beast::flat_buffer received_;
+  std::string written_;
+
+  std::mutex mutex_;
+  std::string unsent_;
+  bool is_writing_ = false;
+};
+
+// Wraps `socket`, with TLS unless `tls` is null, and passes the result to `start` on the socket's thread.
+template <class Start>
+void start_web_socket(TcpSocket socket, const TlsContext& tls, std::shared_ptr<ChannelHandler> handler, Start start) {
+  const Executor executor = socket.get_executor();
+  const auto post_start = [&](auto endpoint) { asio::post(executor, [=] { start(*endpoint); }); };
+  if (!tls) return post_start(std::make_shared<WebSocket<TcpSocket>>(std::move(handler), std::move(socket)));
+  SSL_CTX_up_ref(tls.get());
+  asio::ssl::context context(tls.get());  // The stream takes its own reference.
+  post_start(std::make_shared<WebSocket<TlsSocket>>(std::move(handler), std::move(socket), context));
+}
+
+}  // namespace
+
+void Channel::send(std::string_view data) const {
+  if (const auto endpoint = endpoint_.lock()) endpoint->send(data);
+}
+
+void Channel::close() const {
+  if (const auto endpoint = endpoint_.lock()) endpoint->request_close("this process closed the connection");
+}
+
+void Channel::mark_authenticated() const {
+  if (const auto endpoint = endpoint_.lock()) endpoint->mark_authenticated();
+}
+
+struct EventLoop::Implementation {
+  void accept_connection(EventLoop& loop) {
+    acceptor->async_accept([this, &loop](beast::error_code error, Tcp::socket socket) {
+      if (error) return loop.schedule(kAcceptRetryDelayS, [this, &loop] { accept_connection(loop); });
+      asio::io_context& context = contexts[accepted_count++ % contexts.size()];
+      start_web_socket(TcpSocket(context, acceptor->local_endpoint().protocol(), socket.release()), server_tls,
+                       create_handler(), [](auto& endpoint) { endpoint.accept(); });
+      accept_connection(loop);
+    });
+  }
+
+  std::deque<asio::io_context> contexts;  // One for each thread, so a connection needs no strand.
+  std::optional<Tcp::acceptor> acceptor;
+  TlsContext server_tls;
+  std::function<std::shared_ptr<ChannelHandler>()> create_handler;
+  size_t accepted_count = 0;
+  std::map<std::string, TlsContext> client_tls_by_ca_file;  // For thread 0.
+  std::vector<std::jthread> threads;
+};
+
+EventLoop::EventLoop(int thread_count) : implementation_(std::make_unique<Implementation>()) {
+  for (int index = 0; index < thread_count; ++index) {
+    implementation_->threads.emplace_back([&context = implementation_->contexts.emplace_back(1)] {
+      const auto work = asio::make_work_guard(context);
+      context.run();
+    });
+  }
+}
+
+EventLoop::~EventLoop() { stop(); }
+
+void EventLoop::stop() {
+  for (asio::io_context& context : implementation_->contexts) context.stop();
+  implementation_->threads.clear();
+}
+
+void EventLoop::connect(const ChannelTarget& target, std::shared_ptr<ChannelHandler> handler) {
+  schedule(0, [&self = *implementation_, target, handler = std::move(handler)] {
+    TlsContext& tls = self.client_tls_by_ca_file[target.tls_ca_file];
+    if (target.has_tls && !tls) {
+      const Result<TlsContext> created = create_client_tls_context(target.tls_ca_file);
+      if (!created) return handler->handle_close(created.error().message);
+      tls = *created;
+    }
+    start_web_socket(TcpSocket(self.contexts.front()), target.has_tls ? tls : nullptr, handler,
+                     [target](auto& endpoint) { endpoint.connect(target); });
+  });
+}
+
+Result<int> EventLoop::listen(const ChannelListenOptions& options,
+                              std::function<std::shared_ptr<ChannelHandler>()> create_handler) {
+  Implementation& self = *implementation_;
+  if (!options.tls_certificate_file.empty()) {
+    self.server_tls = FTA_TRY(create_server_tls_context(options.tls_certificate_file, options.tls_key_file));
+  }
+  self.create_handler = std::move(create_handler);
+  try {
+    asio::io_context& context = self.contexts.front();
+    const auto addresses =
+        Tcp::resolver(context).resolve(options.listen_address, std::to_string(options.port), Tcp::resolver::passive);
+    self.acceptor.emplace(context, addresses.begin()->endpoint());
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::io_error, "listen on {} port {}: {}", options.listen_address, options.port,
+                      error.code().message());
+  }
+  ::fcntl(self.acceptor->native_handle(), F_SETFD, FD_CLOEXEC);
+  const int port = self.acceptor->local_endpoint().port();
+  schedule(0, [this] { implementation_->accept_connection(*this); });
+  return port;
+}
+
+void EventLoop::schedule(double delay_s, std::function<void()> task, int thread_index) {
+  auto timer = std::make_shared<asio::steady_timer>(implementation_->contexts.at(thread_index), to_duration(delay_s));
+  timer->async_wait([timer, task = std::move(task)](beast::error_code) { task(); });
+}
+
+}  // namespace fta::http
