@@ -133,6 +133,7 @@ void Supervisor::report_state(const ExecutorState& state) {
   {
     const std::lock_guard lock(mutex_);
     executor_state_ = state;
+    executor_state_.server = server;
   }
   const auto [own, peers] = runner_->update_election(
       [](const Election& election) { return std::pair(election.get_status(), election.list_live_peers()); });
@@ -167,6 +168,7 @@ MemberState Supervisor::get_member_state() {
     if (order.kind == OrderKind::lead) state.message = state.is_primary ? "" : "elected, waiting for a quorum commit";
   });
   state.failure_count = state.term == 0 ? executor_state_.failure_count : 0;
+  state.verification.is_verified &= executor_state_.server.is_verified;  // As the election knows it.
   state.stall_count = executor_state_.stall_count;
   return state;
 }
