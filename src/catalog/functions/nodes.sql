@@ -31,8 +31,7 @@ END $$;
 CREATE FUNCTION revoke_node_work(node nodes) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM remove_mounts(ARRAY(SELECT mount_id FROM mounts WHERE node_id = node.node_id));
-  PERFORM abort_uploads(ARRAY(SELECT file_id FROM uploads
-                              WHERE NOT is_aborted AND (file_id >> 36 = node.incarnation OR node.node_id = ANY (node_ids))));
+  PERFORM revoke_node_uploads(node);
 END $$;
 
 -- Adds up objects of numbers, key by key.

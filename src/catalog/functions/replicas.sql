@@ -91,7 +91,10 @@ DECLARE
 BEGIN
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   IF (request->'aborts_uploads')::boolean THEN
-    PERFORM abort_uploads(select_ids(request, '$.replicas[*].file_id'));
+    -- The upload of a revoked replica goes on without it.
+    PERFORM abort_uploads(ARRAY(
+      SELECT file_id FROM jsonb_to_recordset(request->'replicas') stored (file_id bigint, replica_id bigint)
+      WHERE (SELECT replica_id <> ALL (revoked_replica_ids) FROM uploads WHERE has_key(file_id, stored.file_id))));
     listed := list_unrecorded_replicas(parse_replicas(jsonb_build_array(request), ARRAY[node]));
     IF lock_files(ARRAY(SELECT file_id FROM unnest(listed))) <> '{}' THEN
       ordered_ids := resolve_unrecorded_replicas(list_unrecorded_replicas(listed));
@@ -135,7 +138,7 @@ BEGIN
 END $$;
 
 -- A replica that is not recorded, because its file is deleted or already on the node, gets the order to unlink it. One
--- that nothing needs any more is to be evicted, or a slow repair copy would undo a release.
+-- that nothing needs any more is to be evicted unless another replica stays, or a slow copy would undo a release.
 CREATE FUNCTION publish_replica_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
   node_ids int[] := lock_incarnations(requests);
@@ -153,6 +156,7 @@ BEGIN
     INSERT INTO replicas (file_id, replica_id, node_id, is_eviction_requested)
     SELECT DISTINCT ON (file_id, node) file_id, replica_id, node,
            (SELECT NOT has_recall_job AND is_archived AND is_waiting IS NULL FROM file_states WHERE file_id = offers.file_id)
+           AND (SELECT bool_and(is_eviction_requested) IS NOT FALSE FROM replicas WHERE file_id = offers.file_id)
     FROM offers
     WHERE is_valid AND is_live AND (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND node_id + 0 = node)
     RETURNING replica_id

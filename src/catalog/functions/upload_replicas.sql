@@ -22,3 +22,18 @@ BEGIN
   WHERE has_key(file_id, id);
   RETURN '{}';
 END $$;
+
+-- For a node that has restarted or lost its lease: aborts the uploads of its gateway, and revokes its replicas in the
+-- others, because their bytes may be gone.
+CREATE FUNCTION revoke_node_uploads(node nodes) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE ids record;
+BEGIN
+  SELECT array_agg(file_id) affected, array_agg(file_id) FILTER (WHERE file_id >> 36 = node.incarnation) own,
+         array_agg(file_id) FILTER (WHERE may_be_committed(file_id, xmax)) committed
+  INTO ids FROM uploads WHERE NOT is_aborted AND (file_id >> 36 = node.incarnation OR node.node_id = ANY (node_ids));
+  PERFORM abort_uploads(ids.committed);  -- Before the lock, which overwrites xmax.
+  PERFORM FROM uploads WHERE file_id = ANY (ids.affected) ORDER BY file_id FOR UPDATE;
+  PERFORM abort_uploads(ids.own);
+  UPDATE uploads SET revoked_replica_ids = revoked_replica_ids || replica_ids[array_position(node_ids, node.node_id)]
+  WHERE has_any_key(file_id, ids.affected) AND NOT is_aborted AND node.node_id = ANY (node_ids);
+END $$;

@@ -79,7 +79,8 @@ DECLARE
 BEGIN
   outcome := find_outcome(request, 'put ' || path);
   IF outcome IS NOT NULL THEN RETURN; END IF;
-  IF coalesce((SELECT is_aborted FROM uploads WHERE has_key(file_id, upload.file_id) FOR UPDATE), upload.size > 0) THEN
+  IF coalesce((SELECT is_aborted OR replica_ids && revoked_replica_ids FROM uploads
+               WHERE has_key(file_id, upload.file_id) FOR UPDATE), upload.size > 0) THEN
     outcome := make_fenced_error('upload');
     RETURN;
   END IF;
@@ -165,7 +166,8 @@ BEGIN
   PERFORM pg_advisory_xact_lock(2, hashtext(path)) FROM unnest(batch.paths) path ORDER BY hashtext(path);
   PERFORM lock_paths(batch.paths);
   class_ids := link_new_names(batch.parsed, batch.paths, ARRAY(
-    SELECT file_id FROM uploads WHERE file_id = ANY (file_ids) AND NOT is_aborted ORDER BY file_id FOR UPDATE));
+    SELECT file_id FROM uploads WHERE file_id = ANY (file_ids) AND NOT (is_aborted OR replica_ids && revoked_replica_ids)
+    ORDER BY file_id FOR UPDATE));
   FOREACH upload IN ARRAY batch.parsed LOOP
     IF class_ids[upload.number] IS NULL OR upload.size = 0 THEN unusual_ids := unusual_ids || upload.file_id; END IF;
     IF class_ids[upload.number] IS NULL THEN
@@ -193,13 +195,18 @@ END $$;
 
 -- R10: an upload's row does not prove that it is uncommitted. A stale page brings the row back while the file exists. A
 -- cleared bit in pg_xact also hides every row of the commit, which is then still the xmax of the upload's row, until
--- that row is locked. Such an upload is dropped with no order, so its replicas are kept.
+-- that row is locked.
+CREATE FUNCTION may_be_committed(id bigint, upload_xmax xid) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN is_commit_hidden(upload_xmax) OR (SELECT count(*) > 0 FROM files WHERE file_id = id);
+END $$;
+
+-- An upload that may be committed is dropped with no order, so its replicas are kept.
 CREATE FUNCTION abort_uploads(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE ids record;
 BEGIN
   SELECT array_agg(file_id ORDER BY file_id) pending,
-         array_agg(file_id) FILTER (WHERE is_commit_hidden(xmax)
-                                    OR (SELECT count(*) > 0 FROM files WHERE file_id = uploads.file_id)) committed
+         array_agg(file_id) FILTER (WHERE may_be_committed(file_id, xmax)) committed
   INTO ids FROM uploads WHERE has_any_key(file_id, file_ids) AND NOT is_aborted;
   IF ids.pending IS NULL THEN RETURN; END IF;
   PERFORM FROM uploads WHERE file_id = ANY (ids.pending) ORDER BY file_id FOR UPDATE;
