@@ -25,9 +25,7 @@ class ConnectionPool {
       IdleConnection idle = std::move(found->second.back());
       found->second.pop_back();
       lock.unlock();
-      if (get_monotonic_s() < idle.expiry_s && !idle.connection->get_socket().is_readable()) {
-        return std::move(idle.connection);
-      }
+      if (idle.is_usable()) return std::move(idle.connection);
     }
   }
 
@@ -37,12 +35,9 @@ class ConnectionPool {
     auto& connections = idle_connections_[get_origin(url)];
     connections.push_back({std::move(connection), now_s + kMaxIdleS});
     if (connections.size() > options_.max_idle_connections_per_host) connections.pop_front();
-    if (now_s < next_sweep_s_) return;
-    next_sweep_s_ = now_s + kMaxIdleS;
-    for (auto& entry : idle_connections_) {
-      std::erase_if(entry.second, [&](const IdleConnection& idle) { return idle.expiry_s < now_s; });
+    if (!sweeper_.joinable()) {
+      sweeper_ = run_periodically(kSweepIntervalS, [this](const std::stop_token&) { close_unusable_connections(); });
     }
-    std::erase_if(idle_connections_, [](const auto& entry) { return entry.second.empty(); });
   }
 
   Result<std::unique_ptr<Connection>> create_connection(const Url& url, double timeout_s, const std::stop_token& stop) {
@@ -58,21 +53,31 @@ class ConnectionPool {
  private:
   // Below the server's default idle timeout, so that a request rarely races with the server's close.
   static constexpr double kMaxIdleS = 20;
+  static constexpr double kSweepIntervalS = 2;
 
   using Origin = std::tuple<bool, std::string, int>;
   struct IdleConnection {
     std::unique_ptr<Connection> connection;
     double expiry_s = 0;
+
+    bool is_usable() const { return get_monotonic_s() < expiry_s && !connection->get_socket().is_readable(); }
   };
 
   static Origin get_origin(const Url& url) { return {url.is_tls, url.host, url.port}; }
+
+  // Without it, a connection that the server has closed would stay in CLOSE_WAIT until the next request to that server.
+  void close_unusable_connections() {
+    const std::lock_guard lock(mutex_);
+    for (auto& entry : idle_connections_) std::erase_if(entry.second, std::not_fn(&IdleConnection::is_usable));
+    std::erase_if(idle_connections_, [](const auto& entry) { return entry.second.empty(); });
+  }
 
   const ClientOptions options_;
   std::once_flag tls_once_;
   Result<TlsContext> tls_context_;
   std::mutex mutex_;
   std::map<Origin, std::deque<IdleConnection>> idle_connections_;
-  double next_sweep_s_ = 0;
+  std::jthread sweeper_;  // Starts with the first idle connection.
 };
 
 namespace {

@@ -132,6 +132,15 @@ TEST_F(ScriptedServerTest, RejectsAMalformedResponse) {
   EXPECT_EQ(get_error_code(response.get()), ErrorCode::unavailable);
 }
 
+TEST_F(LoopbackTest, ClosesAnIdleConnectionThatTheServerHasClosed) {
+  const auto count_descriptors = [] { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); };
+  const auto initial_count = count_descriptors();
+  ASSERT_TRUE(client.send({.url = get_url("/echo")}));
+  EXPECT_EQ(count_descriptors(), initial_count + 2);
+  restart_server({});
+  EXPECT_TRUE(wait_until([&] { return count_descriptors() == initial_count; }));
+}
+
 class TlsTest : public LoopbackTest {
  protected:
   ~TlsTest() override { std::filesystem::remove_all(directory); }
