@@ -123,6 +123,11 @@ void Election::receive_message(const ElectionMessage& message) {
     vote_ = status.name;
   }
   if (std::pair(status.members.term, status.members.version) > std::pair(state_.members.term, state_.members.version)) {
+    // Rule 2: those that it has heard under the inventory's list can all be machines that have yet to join.
+    if (state_.members.term == 0 && status.members.names != state_.members.names) {
+      has_learned_term_ = false;
+      step_down(0);
+    }
     state_.members = status.members;
     confirmation_.reset();
   }

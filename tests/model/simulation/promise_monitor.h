@@ -9,7 +9,8 @@ namespace fta::election_simulation {
 
 // True if the status is a report to another member.
 inline bool is_report(const catalog_member::ElectionStatus& status) {
-  return status.is_saved && status.is_fenced && !status.vote.empty() && status.vote != status.name;
+  return status.has_learned_term && status.is_saved && status.is_fenced && !status.vote.empty() &&
+         status.vote != status.name;
 }
 
 class PromiseMonitor {
@@ -20,8 +21,11 @@ class PromiseMonitor {
 
   void check_change(const ElectionStatus& previous, const ElectionStatus& status) {
     using enum catalog_member::ElectionRole;
+    if (first_names_.empty()) first_names_ = status.members.names;
     if (previous.name.empty()) terms_to_learn_[status.name] = decided_terms_[status.name];
-    if (status.has_learned_term && status.term < terms_to_learn_[status.name]) {
+    // Nobody has been elected under a later inventory's list, so a member that still has one can follow nobody.
+    const bool is_list_in_use = status.members.term > 0 || status.members.names == first_names_;
+    if (status.has_learned_term && is_list_in_use && status.term < terms_to_learn_[status.name]) {
       history_.record_violation("safety: a member has not learned a term whose winner it voted for");
     }
     if (status.is_saved) list_holders_[{status.members.term, status.members.version}].insert(status.name);
@@ -70,6 +74,7 @@ class PromiseMonitor {
 
   const Members& members_;
   History& history_;
+  std::vector<std::string> first_names_;
   std::map<std::string, std::map<int64_t, std::string>> votes_;  // By voter and term.
   std::map<std::tuple<int64_t, std::string, std::vector<std::string>>, Candidacy>
       candidacies_;                                // By term, name and list.

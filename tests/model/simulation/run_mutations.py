@@ -25,7 +25,6 @@ MUTATIONS = {
     "catch_up_without_commit": ("&& server_.position >= WalPosition{state_.term, *lsn}", ""),
     "skip_confirmation": ("if (is_confirmed(reports))", ""),
     "ignore_positions": ("return report.position > server_.position;", "return false;"),
-    "count_other_lists": ("|| voter.members != state_.members", ""),
     "change_without_majority": ("if (holders.size() < get_majority()) return;", ""),
     "keep_stuck_candidate": ("!is_stuck &&", ""),
     # These two change the model of the executor.

@@ -1,0 +1,33 @@
+// Cases that are too rare for the random schedules of tests/model/simulation.
+#include "catalog_member/election.h"
+
+#include <gtest/gtest.h>
+
+namespace fta::catalog_member {
+namespace {
+
+void answer_with_status(Election& election, ElectionStatus status) {
+  const ElectionMessage request = election.make_message(status.name);
+  status.incarnation = 1;
+  election.receive_message({status, request.sequence_number, request.status.incarnation, request.sequence_number});
+  election.advance(0);
+}
+
+TEST(ElectionTest, EmptyMemberDoesNotLearnTheTermFromJoiningMembersAlone) {
+  const MemberList inventory{.names = {"b", "c", "d", "e", "f"}};
+  const MemberList members{2, 0, {"a", "b", "c"}};
+  Election election("b", 1, {.members = inventory}, 1);
+  for (const char* name : {"d", "e", "f"}) answer_with_status(election, {.name = name, .members = inventory});
+
+  // Before it lost its disk, b can have elected c in term 3.
+  answer_with_status(election, {.name = "a", .term = 2, .members = members, .role = ElectionRole::primary});
+  election.record_saved_state(election.get_durable_state());
+  election.advance(0);
+  EXPECT_EQ(election.get_order().kind, OrderKind::fence);
+
+  answer_with_status(election, {.name = "c", .term = 2, .members = members});
+  EXPECT_EQ(election.get_order().kind, OrderKind::follow);
+}
+
+}  // namespace
+}  // namespace fta::catalog_member
