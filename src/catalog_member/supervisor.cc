@@ -165,6 +165,7 @@ MemberState Supervisor::get_member_state() {
     state.is_current = state.is_primary || (is_following && status.has_leader && status.is_caught_up &&
                                             status.is_running && status.position.timeline == status.term);
     state.message = executor_state_.problem.empty() ? election.get_wait_reason() : executor_state_.problem;
+    if (order.kind == OrderKind::follow && !status.has_leader) state.message = election.get_wait_reason();
     if (order.kind == OrderKind::lead) state.message = state.is_primary ? "" : "elected, waiting for a quorum commit";
   });
   state.failure_count = state.term == 0 ? executor_state_.failure_count : 0;
