@@ -33,12 +33,20 @@ SELECT *,
        (SELECT count(*) > 0 FROM recall_jobs WHERE file_id = files.file_id) has_recall_job
 FROM files;
 
--- P1, P4: has_all_copies is the condition for reporting a file as archived. An eviction needs file_safety too.
+CREATE FUNCTION count_healthy_copies(id bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT healthy_copy_count FROM file_conditions WHERE has_key(file_id, id));
+END $$;
+
+-- P1, P4: has_all_copies is the condition for reporting a file as archived. An eviction needs file_safety too. A rare
+-- branch calls a function, because every subquery is initialized even if no row needs it.
 CREATE VIEW file_states AS
-SELECT *, CASE WHEN size = 0 THEN 'none'
-               WHEN is_archived AND has_all_copies THEN CASE WHEN is_on_disk THEN 'disk_and_tape' ELSE 'tape' END
-               WHEN is_on_disk THEN 'disk'
-               WHEN is_on_disk IS NULL AND healthy_copy_count = 0 THEN 'lost' ELSE 'unavailable' END locality
+SELECT *, (SELECT CASE WHEN size = 0 THEN 'none'
+                       WHEN is_archived AND has_all_copies
+                       THEN CASE WHEN has_replica THEN 'disk_and_tape' ELSE 'tape' END
+                       WHEN has_replica THEN 'disk'
+                       WHEN has_replica IS NULL AND count_healthy_copies(file_id) = 0 THEN 'lost' ELSE 'unavailable' END
+           FROM (SELECT is_on_disk has_replica OFFSET 0) disk) locality
 FROM (SELECT *, healthy_copy_count = cardinality(pool_ids) has_all_copies FROM file_conditions) conditions;
 
 CREATE FUNCTION get_locality(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$

@@ -1,15 +1,12 @@
 -- The operations of tape_operations.h that a write mount uses.
 
--- The path for a segment's header, or null if the file is deleted. A move under schema version 1 could take it beyond
--- the limits of common/path.h, for which the largest file leaves no space on a tape. A file whose name is damaged
--- still goes to tape.
-CREATE FUNCTION select_header_path(id bigint) RETURNS TABLE (header_path text) LANGUAGE sql STABLE
-BEGIN ATOMIC
-  SELECT CASE WHEN path IS NULL THEN CASE WHEN is_linked_to_root(id) THEN '/lost+found/' || id END
-              WHEN octet_length(path) > 4096 OR split_part(path, '/', 66) <> ''
-              THEN format('/long-paths/%s/%s', id, get_base_name(path)) ELSE path END
-  FROM select_path(id);
-END;
+-- The path for the header of a segment of the file `id` at `path`, or null if the file is deleted. A move under schema
+-- version 1 could take it beyond the limits of common/path.h, for which the largest file leaves no space on a tape. A
+-- file whose name is damaged still goes to tape.
+CREATE FUNCTION get_header_path(id bigint, path text) RETURNS text LANGUAGE sql STABLE
+RETURN CASE WHEN path IS NULL THEN CASE WHEN is_linked_to_root(id) THEN '/lost+found/' || id END
+            WHEN octet_length(path) > 4096 OR split_part(path, '/', 66) <> ''
+            THEN format('/long-paths/%s/%s', id, get_base_name(path)) ELSE path END;
 
 -- Locks and returns the oldest claimable job of the datasets, or a row of nulls.
 CREATE FUNCTION lock_oldest_dataset_job(dataset_ids bigint[], pool int, is_repack_queue boolean) RETURNS archive_jobs
@@ -57,17 +54,31 @@ BEGIN
   END IF;
 END $$;
 
-CREATE FUNCTION claim_archive_jobs(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET enable_sort = off AS $$
+-- See ArchiveJob in tape_operations.h.
+CREATE FUNCTION describe_claimed_jobs(file_ids bigint[], paths text[], pool int) RETURNS json
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF file_ids = '{}' THEN RETURN '[]'; END IF;
+  RETURN array_to_json(ARRAY(SELECT described FROM (
+    SELECT file_id, copy_number, path, size, adler32, attempt_count, is_repack, abs(get_time() - created_at_s) age_s,
+           replica_locations replicas
+    FROM unnest(file_ids, paths) claimed (id, path),
+         LATERAL (SELECT * FROM archive_jobs WHERE has_key(file_id, id) AND pool_id + 0 = pool OFFSET 0) job,
+         LATERAL (SELECT adler32, replica_locations FROM file_states WHERE has_key(file_id, id) OFFSET 0) file
+    ORDER BY min(created_at_s) OVER (PARTITION BY dataset_id), dataset_id, created_at_s, file_id) described));
+END $$;
+
+CREATE FUNCTION claim_archive_jobs(request jsonb) RETURNS json LANGUAGE plpgsql SET enable_sort = off AS $$
 DECLARE
   deleted_file_delay_s CONSTANT float8 := 60;
   mount mounts := lock_mount(request);
   claim bigint := request->>'claim_id';
-  pool int := (SELECT pool_id FROM tapes WHERE tape_id = mount.tape_id);
-  blank_bytes bigint := (SELECT capacity_bytes - get_label_bytes() FROM tapes WHERE tape_id = mount.tape_id);
+  pool int;
+  blank_bytes bigint;
   max_bypass_s float8 := request->>'max_bypass_s';
-  may_wait boolean := (SELECT has_spare_drives FROM libraries WHERE library_id = (SELECT library_id FROM tapes WHERE tape_id = mount.tape_id));
-  stored_dataset_ids bigint[] := coalesce((SELECT dataset_ids FROM tape_datasets WHERE tape_id = mount.tape_id), '{}');
-  own_dataset_ids bigint[] := stored_dataset_ids;
+  may_wait boolean;
+  stored_dataset_ids bigint[];
+  own_dataset_ids bigint[];
   mounted_dataset_ids bigint[];
   may_have_own_jobs boolean := true;
   is_waiting boolean := false;
@@ -85,21 +96,35 @@ DECLARE
   -- A cursor locks only the rows that are fetched, and passes each index entry once.
   dataset_jobs CURSOR FOR
     SELECT file_id, copy_number, size,
-           (SELECT header_path FROM files, select_header_path(file_id)
-            WHERE has_key(file_id, archive_jobs.file_id) AND size = archive_jobs.size) path
+           (SELECT size = archive_jobs.size FROM files WHERE has_key(file_id, archive_jobs.file_id)) has_file,
+           (SELECT entries FROM entries WHERE has_key(entry_id, file_id) LIMIT 1) entry
     FROM archive_jobs
     WHERE dataset_id = dataset AND pool_id + 0 = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
     ORDER BY created_at_s + 0 FOR UPDATE SKIP LOCKED;
   job record;
+  directory_id bigint;
+  directory_path text;
+  path text;
   claimed_ids bigint[];
+  claimed_paths text[];
+  first_index int;
   job_bytes float8;
   is_repair boolean;
   repair_space_bytes float8;
 BEGIN
-  IF mount.mount_id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
+  IF mount.mount_id IS NULL THEN RETURN make_fenced_error('mount')::json; END IF;
   -- A repeat waits for the first attempt, and then only returns its jobs.
   PERFORM pg_advisory_xact_lock(claim);
-  is_complete := EXISTS (SELECT FROM archive_jobs WHERE mount_id = mount.mount_id AND claim_id = claim);
+  SELECT ARRAY(SELECT file_id FROM archive_jobs WHERE mount_id = mount.mount_id AND claim_id = claim), pool_id,
+         capacity_bytes - get_label_bytes(),
+         (SELECT has_spare_drives FROM libraries WHERE library_id = tapes.library_id),
+         coalesce((SELECT dataset_ids FROM tape_datasets WHERE tape_id = mount.tape_id), '{}')
+  INTO claimed_ids, pool, blank_bytes, may_wait, stored_dataset_ids FROM tapes WHERE tape_id = mount.tape_id;
+  own_dataset_ids := stored_dataset_ids;
+  is_complete := claimed_ids <> '{}';
+  IF is_complete THEN
+    claimed_paths := ARRAY(SELECT get_header_path(id, get_path(id)) FROM unnest(claimed_ids) id);
+  END IF;
   WHILE NOT is_complete LOOP
     SELECT * INTO oldest FROM archive_jobs
     WHERE pool_id = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
@@ -110,17 +135,23 @@ BEGIN
     is_waiting := dataset IS NULL;
     EXIT WHEN is_waiting;
     IF dataset <> ALL (own_dataset_ids) THEN own_dataset_ids := own_dataset_ids[cardinality(own_dataset_ids) - 6:] || dataset; END IF;
-    claimed_ids := '{}';
+    first_index := cardinality(claimed_ids) + 1;
     OPEN dataset_jobs;
     LOOP
       FETCH dataset_jobs INTO job;
       EXIT WHEN NOT FOUND;
-      job_bytes := job.size * (1 + framing_ratio) + framing_bytes + 2 * octet_length(job.path);
+      IF (job.entry).parent_id IS DISTINCT FROM directory_id THEN
+        directory_id := (job.entry).parent_id;
+        directory_path := rtrim(get_path(directory_id), '/');
+      END IF;
+      path := coalesce(directory_path || '/' || (job.entry).name, get_path(job.file_id));
+      path := CASE WHEN job.has_file THEN get_header_path(job.file_id, path) END;
+      job_bytes := job.size * (1 + framing_ratio) + framing_bytes + 2 * octet_length(path);
       is_repair := mount.is_repack AND is_repair_job(job.file_id, job.copy_number);
       IF is_repair AND repair_space_bytes IS NULL THEN
         repair_space_bytes := get_repair_space(pool, job.file_id, job.copy_number, job_bytes);
       END IF;
-      IF job.path IS NULL THEN
+      IF path IS NULL THEN
         -- Only the purge drops the job, because a damaged page can hide a live file too.
         UPDATE archive_jobs SET retry_at_s = get_time() + deleted_file_delay_s
         WHERE file_id = job.file_id AND copy_number = job.copy_number;
@@ -137,6 +168,7 @@ BEGIN
         is_tape_full := free_bytes < 0;
         IF NOT is_tape_full THEN
           claimed_ids := claimed_ids || job.file_id;
+          claimed_paths := claimed_paths || path;
           claimed_bytes := claimed_bytes + job.size;
           claimed_count := claimed_count + 1;
         END IF;
@@ -146,19 +178,15 @@ BEGIN
     END LOOP;
     CLOSE dataset_jobs;
     -- A file has at most one copy in a pool.
-    UPDATE archive_jobs SET mount_id = mount.mount_id, claim_id = claim WHERE file_id = ANY (claimed_ids) AND pool_id + 0 = pool;
+    UPDATE archive_jobs SET mount_id = mount.mount_id, claim_id = claim
+    WHERE file_id = ANY (claimed_ids[first_index:]) AND pool_id + 0 = pool;
     is_complete := is_complete OR claimed_bytes >= greatest((request->'min_bytes')::bigint, 1);
   END LOOP;
   IF own_dataset_ids <> stored_dataset_ids THEN
     INSERT INTO tape_datasets VALUES (mount.tape_id, own_dataset_ids) ON CONFLICT (tape_id) DO UPDATE SET dataset_ids = own_dataset_ids;
   END IF;
-  RETURN jsonb_build_object('is_tape_full', is_tape_full, 'is_waiting', is_waiting, 'jobs', ARRAY(
-    SELECT (SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'path', header_path, 'size', size,
-                                      'adler32', adler32, 'attempt_count', attempt_count, 'is_repack', is_repack,
-                                      'age_s', abs(get_time() - created_at_s), 'replicas', replica_locations)
-            FROM file_states, select_header_path(file_id) WHERE has_key(file_id, claimed.file_id))
-    FROM (SELECT * FROM archive_jobs WHERE mount_id = mount.mount_id AND claim_id = claim OFFSET 0) claimed
-    ORDER BY min(created_at_s) OVER (PARTITION BY dataset_id), dataset_id, created_at_s, file_id));
+  RETURN json_build_object('is_tape_full', is_tape_full, 'is_waiting', is_waiting,
+                           'jobs', describe_claimed_jobs(claimed_ids, claimed_paths, pool));
 END $$;
 
 CREATE FUNCTION defer_archive_job(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -176,24 +204,34 @@ BEGIN
   RETURN '{}';
 END $$;
 
--- Locks the mounts, then the files, then the tapes that receive or lose their segments.
-CREATE FUNCTION lock_for_record_segments(requests jsonb) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION lock_for_record_segments(requests jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   mount_ids bigint[] := select_ids(requests, '$[*].mount_id');
   tape_ids int[] := ARRAY(SELECT tape_id FROM mounts WHERE mount_id = ANY (mount_ids) ORDER BY mount_id FOR SHARE);
 BEGIN
-  PERFORM lock_files(select_ids(requests, '$[*].segments[*].file_id'));
-  PERFORM lock_tapes(tape_ids || ARRAY(
-    SELECT (SELECT coalesce(tape_id, detached_tape_id) FROM segments
-            WHERE file_id = (segment->'file_id')::bigint AND copy_number = (segment->'copy_number')::smallint)
-    FROM jsonb_path_query(requests, '$[*].segments[*]') segment));
+  RETURN lock_written_segments(tape_ids, ARRAY(SELECT jsonb_populate_recordset(
+    NULL::written_segment, jsonb_path_query_array(requests, '$[*].segments[*]'))));
 END $$;
 
 CREATE TYPE written_segment AS (file_id bigint, copy_number smallint, "position" bigint, length bigint, size bigint, adler32 bigint);
 
+-- Locks the files, then tape_ids and the tapes that lose a segment. Returns true if there is such a segment.
+CREATE FUNCTION lock_written_segments(tape_ids int[], written written_segment[]) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE replaced_tape_ids int[];
+BEGIN
+  PERFORM lock_files(ARRAY(SELECT file_id FROM unnest(written)));
+  replaced_tape_ids := array_remove(ARRAY(
+    SELECT (SELECT coalesce(tape_id, detached_tape_id) FROM segments
+            WHERE file_id = segment.file_id AND copy_number = segment.copy_number)
+    FROM unnest(written) segment), NULL);
+  PERFORM lock_tapes(tape_ids || replaced_tape_ids);
+  RETURN replaced_tape_ids <> '{}';
+END $$;
+
 -- Precondition: the files are locked. Finishes the mount's jobs and swaps their copies in. Returns the segments that
 -- had a job; the others are dead bytes.
-CREATE FUNCTION swap_in_segments(mount mounts, written written_segment[]) RETURNS written_segment[] LANGUAGE plpgsql AS $$
+CREATE FUNCTION swap_in_segments(mount mounts, written written_segment[], replaces_copies boolean)
+RETURNS written_segment[] LANGUAGE plpgsql AS $$
 DECLARE
   file_ids bigint[] := ARRAY(SELECT file_id FROM unnest(written));
   live written_segment[];
@@ -206,29 +244,35 @@ BEGIN
   SELECT array_agg(segment), array_agg((segment).file_id) INTO live, file_ids
   FROM (SELECT DISTINCT ON (file_id, copy_number) segment FROM unnest(written) segment
         WHERE ((file_id, copy_number) IN (TABLE finished)) IS TRUE ORDER BY file_id, copy_number, position) matched;
-  IF EXISTS (SELECT FROM unnest(live) segment
-             WHERE (SELECT (size, adler32) = (segment.size, segment.adler32) FROM files WHERE file_id = segment.file_id) IS NOT TRUE) THEN
-    RAISE 'a segment of mount % does not match the size and Adler-32 of its file', mount.mount_id;
+  IF live IS NULL THEN RETURN NULL; END IF;
+  IF replaces_copies THEN
+    WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids)
+                     AND ((file_id, copy_number) IN (SELECT file_id, copy_number FROM unnest(live))) IS TRUE
+                     RETURNING file_id, tape_id, detached_tape_id, position)
+    SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids, array_agg(position) positions,
+           array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO replaced FROM removed;
+    PERFORM record_dead_segments(replaced.tape_ids, replaced.detached_tape_ids, replaced.positions, replaced.sizes,
+                                 get_time());
   END IF;
-  WITH removed AS (DELETE FROM segments WHERE file_id = ANY (file_ids)
-                   AND ((file_id, copy_number) IN (SELECT file_id, copy_number FROM unnest(live))) IS TRUE
-                   RETURNING file_id, tape_id, detached_tape_id, position)
-  SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids, array_agg(position) positions,
-         array_agg((SELECT size FROM files WHERE file_id = removed.file_id)) sizes INTO replaced FROM removed;
-  PERFORM record_dead_segments(replaced.tape_ids, replaced.detached_tape_ids, replaced.positions, replaced.sizes,
-                               get_time());
   INSERT INTO segments (file_id, copy_number, tape_id, position, length)
   SELECT file_id, copy_number, mount.tape_id, position, length FROM unnest(live);
-  UPDATE files SET is_archived = true
-  WHERE file_id = ANY (file_ids) AND NOT is_archived
-        AND (SELECT count(*) FROM segments WHERE file_id = files.file_id)
-            = (SELECT cardinality(pool_ids) FROM storage_classes WHERE class_id = files.class_id);
-  SELECT array_agg(file_id) FILTER (WHERE needs_reconcile) to_reconcile,
-         array_agg(file_id) FILTER (WHERE is_archived AND NOT needs_reconcile) to_notify
-  INTO ids FROM (SELECT file_id, is_archived,
-                        has_recall_job OR is_waiting IS NOT NULL OR (NOT is_archived AND is_on_disk IS NOT TRUE) needs_reconcile
-                 FROM file_states WHERE file_id = ANY (file_ids) OFFSET 0) state;
-  PERFORM reconcile_locked_files(ids.to_reconcile), notify_replicas(ids.to_notify);
+  SELECT count(*) match_count,
+         array_agg(file_id ORDER BY file_id) FILTER (WHERE is_complete AND NOT is_archived) to_mark,
+         array_agg(file_id) FILTER (WHERE needs_reconcile) to_reconcile,
+         array_agg(file_id) FILTER (WHERE is_complete AND NOT needs_reconcile) to_notify
+  INTO ids
+  FROM unnest(live) segment, LATERAL (
+    SELECT is_archived, is_complete,
+           has_recall_job OR is_waiting IS NOT NULL OR (NOT is_complete AND is_on_disk IS NOT TRUE) needs_reconcile
+    FROM file_states, LATERAL (SELECT is_archived OR count(*) = cardinality(pool_ids) is_complete FROM segments
+                               WHERE file_id = file_states.file_id) copies
+    WHERE has_key(file_id, segment.file_id) AND (size, adler32) = (segment.size, segment.adler32) LIMIT 1) state;
+  IF ids.match_count <> cardinality(live) THEN
+    RAISE 'a segment of mount % does not match the size and Adler-32 of its file', mount.mount_id;
+  END IF;
+  IF ids.to_mark IS NOT NULL THEN UPDATE files SET is_archived = true WHERE has_any_key(file_id, ids.to_mark); END IF;
+  IF ids.to_reconcile IS NOT NULL THEN PERFORM reconcile_locked_files(ids.to_reconcile); END IF;
+  IF ids.to_notify IS NOT NULL THEN PERFORM notify_replicas(ids.to_notify); END IF;
   RETURN live;
 END $$;
 
@@ -238,11 +282,12 @@ DECLARE
   start_position bigint := request->>'start_position';
   new_end_position bigint := request->>'end_position';
   written written_segment[] := ARRAY(SELECT jsonb_populate_recordset(NULL::written_segment, request->'segments'));
+  replaces_copies boolean;
   tape tapes;
   total record;
 BEGIN
   IF mount.mount_id IS NULL OR mount.kind NOT IN ('write', 'erase') THEN RETURN make_fenced_error('mount'); END IF;
-  PERFORM lock_for_record_segments(jsonb_build_array(request));
+  replaces_copies := lock_written_segments(ARRAY[mount.tape_id], written);
   SELECT * INTO tape FROM tapes WHERE has_key(tape_id, mount.tape_id) AND generation = (request->>'generation')::bigint;
   IF tape.end_position = new_end_position THEN RETURN '{}'; END IF;  -- A repeat.
   IF tape.end_position IS DISTINCT FROM start_position OR new_end_position < start_position THEN
@@ -256,7 +301,7 @@ BEGIN
   IF tape.repack_position > 0 THEN PERFORM finish_suffix_repack(tape.tape_id); END IF;
   SELECT count(*) live_count, coalesce(sum(size), 0) live_bytes, max(size) max_file_bytes,
          (SELECT coalesce(sum(size), 0) FROM unnest(written)) - coalesce(sum(size), 0) dead_bytes
-  INTO total FROM unnest(swap_in_segments(mount, written));
+  INTO total FROM unnest(swap_in_segments(mount, written, replaces_copies));
   UPDATE tapes SET past_end_positions = '{}',  -- The mount has written this generation to the cartridge memory.
                    end_position = new_end_position, last_file_id = (request->'segments'->-1->>'file_id')::bigint,
                    is_scratch = is_scratch AND cardinality(written) = 0, live_file_count = live_file_count + total.live_count,

@@ -42,18 +42,21 @@ END $$;
 -- they are protected. Absent names are locked too. Otherwise a file that moves between two could be missed at both.
 CREATE FUNCTION detach_files(directories listed_directory[], OUT deleted_ids bigint[], OUT deleted_paths text[],
                              OUT protected_paths text[]) LANGUAGE plpgsql AS $$
-DECLARE detached record;
+DECLARE
+  paths_by_id jsonb;
+  detached record;
 BEGIN
   directories := resolve_listed_directories(directories);
+  paths_by_id := (SELECT jsonb_object_agg(entry_id, path) FROM unnest(directories));
   FOR attempt IN 1..get_max_insert_attempts() LOOP
     -- For `name = ANY (names)` the planner may scan the whole directory.
     WITH removed AS (
       DELETE FROM entries
-      USING (SELECT path, (SELECT ctid FROM entries
-                           WHERE has_key(parent_id, listed.entry_id) AND has_key(name, listed_name)) row_id
-             FROM (SELECT path, entry_id, unnest(names) listed_name FROM unnest(directories)
-                   WHERE NOT is_protected) listed OFFSET 0) located
-      WHERE ctid = row_id AND NOT is_directory RETURNING entry_id, path || '/' || name path)
+      WHERE ctid = ANY (ARRAY(
+        SELECT (SELECT ctid FROM entries WHERE has_key(parent_id, listed.entry_id) AND has_key(name, listed_name))
+        FROM (SELECT entry_id, unnest(names) listed_name FROM unnest(directories) WHERE NOT is_protected) listed))
+        AND NOT is_directory
+      RETURNING entry_id, concat(paths_by_id->>parent_id::text, '/', name) path)
     SELECT array_agg(entry_id) ids, array_agg(path) paths INTO detached FROM removed;
     deleted_ids := deleted_ids || detached.ids;
     deleted_paths := deleted_paths || detached.paths;

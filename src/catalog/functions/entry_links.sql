@@ -7,11 +7,9 @@ CREATE FUNCTION update_entry_links() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   IF TG_OP <> 'INSERT' THEN
     UPDATE entry_links SET is_deleted = true, needs_rewrite = false
-    WHERE ctid = ANY (ARRAY(
-      SELECT (SELECT ctid FROM entry_links
-              WHERE has_key(entry_id, entry.entry_id)
-                    AND (parent_id, name, is_protected) = (entry.parent_id, entry.name, entry.is_protected) LIMIT 1)
-      FROM old_rows entry WHERE entry_id > 0));
+    WHERE entry_id = ANY (ARRAY(SELECT entry_id FROM old_rows WHERE entry_id > 0))
+          AND CASE WHEN (entry_id, parent_id, name, is_protected)
+                        IN (SELECT entry_id, parent_id, name, is_protected FROM old_rows) THEN true END;
   END IF;
   IF TG_OP <> 'DELETE' THEN
     INSERT INTO entry_links AS link (entry_id, parent_id, name, is_protected)

@@ -31,18 +31,20 @@ BEGIN
               || jsonb_build_object('replicas', (SELECT replica_locations FROM file_states WHERE has_key(file_id, id)))
               || CASE WHEN include_details AND NOT is_directory THEN describe_file_details(id) ELSE '{}' END
        FROM described_entries WHERE has_key(entry_id, id) LIMIT 1),
-      CASE WHEN requested_id IS NULL THEN fail_not_found(path) ELSE make_error('not_found', format('file %s has been deleted', requested_id)) END)
+      CASE WHEN requested_id IS NULL THEN fail_not_found(path)
+           ELSE make_error('not_found', format('file %s has been deleted', requested_id)) END)
     FROM (SELECT path, include_details, file_id requested_id,
-                 CASE WHEN file_id IS NULL THEN (resolve_path(path)).entry_id WHEN get_path(file_id) IS NOT NULL THEN file_id END id
-          FROM jsonb_to_recordset(requests) request (path text, file_id bigint, include_details boolean) OFFSET 0) resolved);
+                 CASE WHEN file_id IS NULL THEN (SELECT entry_id FROM select_resolution(path))
+                      ELSE (SELECT file_id FROM select_path(file_id) live WHERE live.path IS NOT NULL) END id
+          FROM jsonb_to_recordset(requests) request (path text, file_id bigint, include_details boolean)
+          OFFSET 0) resolved);
 END $$;
 
-CREATE FUNCTION get_localities(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION get_localities(request jsonb) RETURNS json LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object(
-                   'locality', (SELECT locality FROM file_states WHERE has_key(file_id, id)),
-                   'is_directory', NOT is_file_id(id))), '[]')
-          FROM unnest(resolve_paths(to_text_array(request->'paths'))) id);
+  RETURN array_to_json(ARRAY(SELECT answer FROM (
+    SELECT (SELECT locality FROM file_states WHERE has_key(file_id, id)), NOT is_file_id(id) is_directory
+    FROM unnest(resolve_paths(to_text_array(request->'paths'))) id) answer));
 END $$;
 
 CREATE FUNCTION list_directory(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$

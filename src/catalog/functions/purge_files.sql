@@ -2,9 +2,14 @@
 
 -- Precondition: file_ids is sorted, and none is disputed.
 CREATE FUNCTION purge_files(file_ids bigint[], deleted_at_s float8) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE dead record;
+DECLARE
+  purged_ids bigint[];
+  purged_sizes bigint[];
+  dead record;
 BEGIN
-  PERFORM lock_files(file_ids);
+  -- Takes the files' locks, in id order.
+  WITH purged AS (DELETE FROM files WHERE has_any_key(file_id, file_ids) RETURNING file_id, size)
+  SELECT array_agg(file_id), array_agg(size) INTO purged_ids, purged_sizes FROM (TABLE purged ORDER BY file_id) sorted;
   IF list_disputed_files(file_ids) <> '{}' THEN
     RAISE serialization_failure USING MESSAGE = 'a file became disputed during its purge';
   END IF;
@@ -15,9 +20,8 @@ BEGIN
   SELECT replica_id, file_id, node_id, true FROM removed;
   WITH removed AS (DELETE FROM segments WHERE has_any_key(file_id, file_ids) RETURNING *)
   SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids, array_agg(position) positions,
-         array_agg(coalesce((SELECT size FROM files WHERE has_key(file_id, removed.file_id)), 0)) sizes
+         array_agg(coalesce(purged_sizes[width_bucket(file_id, purged_ids)], 0)) sizes
   INTO dead FROM removed;
-  DELETE FROM files WHERE has_any_key(file_id, file_ids);
   PERFORM record_dead_segments(dead.tape_ids, dead.detached_tape_ids, dead.positions, dead.sizes, deleted_at_s);
   DELETE FROM archive_jobs WHERE has_any_key(file_id, file_ids);
   PERFORM add_tombstones(file_ids);
