@@ -133,6 +133,11 @@ void ElectionRunner::receive_envelope(const ElectionEnvelope& envelope) {
 ElectionEnvelope ElectionRunner::exchange_messages(const ElectionEnvelope& request) {
   const std::lock_guard lock(mutex_);
   receive_envelope(request);
+  if (announced_status_.role == ElectionRole::candidate && request.message.status.is_fenced &&
+      request.message.status.role == ElectionRole::follower) {
+    ++change_count_;  // Starts the round trip that confirms this report.
+    changed_.notify_all();
+  }
   return make_envelope(request.message.status.name);
 }
 
