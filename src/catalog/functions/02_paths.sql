@@ -163,12 +163,3 @@ RETURN make_error('not_found', path || ' does not exist');
 
 CREATE FUNCTION make_protected_error(path text) RETURNS jsonb LANGUAGE sql STABLE
 RETURN make_error('protected_directory', path || ' is in, or contains, a directory that an operator has protected');
-
--- The directory of each path, or null if there is none, in no order. Paths in one directory share its walk.
-CREATE FUNCTION select_parents(paths text[])
-RETURNS TABLE (path_number bigint, base_name text, directory_id bigint, class_id int) LANGUAGE sql STABLE
-BEGIN ATOMIC
-  SELECT unnest(numbers), unnest(names), CASE WHEN NOT is_file_id(entry_id) THEN entry_id END, class_id
-  FROM (SELECT get_parent_path(path) parent_path, array_agg(number) numbers, array_agg(get_base_name(path)) names
-        FROM unnest(paths) WITH ORDINALITY listed (path, number) GROUP BY 1) parents, select_resolution(parent_path);
-END;

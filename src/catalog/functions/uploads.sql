@@ -41,15 +41,11 @@ DECLARE
   admitted_ids bigint[];
 BEGIN
   WITH checked AS MATERIALIZED (
-    -- The first attempt for an absent name in an existing directory needs no further check.
     SELECT number, file_id, replicas,
-           CASE WHEN NOT is_absent OR gateway_ids[number] IS NULL
+           CASE WHEN entry_id IS NOT NULL OR is_below_file OR gateway_ids[number] IS NULL
                      OR (SELECT true FROM request_outcomes WHERE request_key = key LIMIT 1)
                 THEN check_upload(requests->(number - 1), gateway_ids[number] IS NULL) END outcome
-    FROM ROWS FROM (unnest(ARRAY(
-           SELECT directory_id IS NOT NULL AND base_name <> ''
-                  AND (SELECT true FROM entries WHERE parent_id = directory_id AND name = base_name LIMIT 1) IS NULL
-           FROM select_parents(batch.paths) ORDER BY path_number)), unnest(batch.parsed)) listed (is_absent)
+    FROM unnest(batch.parsed), select_resolution(path)
   ), registered AS (
     INSERT INTO uploads
     SELECT file_id, ARRAY(SELECT jsonb_path_query(replicas, '$[*].replica_id')::bigint),
@@ -96,20 +92,16 @@ END $$;
 -- Precondition: the paths are locked, and so are the uploads open_ids, which is sorted. Does what link_upload would, in
 -- one statement, for each first attempt whose name is absent from an existing directory. Returns the class id of each
 -- request that it has linked, and null for the others.
-CREATE FUNCTION link_new_names(parsed upload_request[], paths text[], open_ids bigint[]) RETURNS int[]
-LANGUAGE plpgsql AS $$
+CREATE FUNCTION link_new_names(parsed upload_request[], open_ids bigint[]) RETURNS int[] LANGUAGE plpgsql AS $$
 DECLARE
   uptime_s float8 := get_uptime();
-  class_ids int[];
+  links record;
+  class_ids int[] := array_fill(NULL::int, ARRAY[cardinality(parsed)]);
 BEGIN
-  WITH listed AS MATERIALIZED (
-    SELECT upload.*
-    FROM (SELECT array_agg(directory_id) directory_ids, array_agg(class_id) directory_class_ids
-          FROM (SELECT * FROM select_parents(paths) ORDER BY path_number) sorted) parents,
-         ROWS FROM (unnest(directory_ids), unnest(directory_class_ids), unnest(parsed)) upload (directory_id, class_id)
-  ), first_attempts AS MATERIALIZED (
-    SELECT DISTINCT ON (key) * FROM listed
-    WHERE directory_id IS NOT NULL AND path <> '/' AND file_id = open_ids[width_bucket(file_id, open_ids)]
+  WITH first_attempts AS MATERIALIZED (
+    SELECT DISTINCT ON (key) upload.*, entry_id directory_id, class_id
+    FROM unnest(parsed) upload, select_resolution(get_parent_path(path))
+    WHERE NOT is_file_id(entry_id) AND path <> '/' AND file_id = open_ids[width_bucket(file_id, open_ids)]
           AND (SELECT true FROM request_outcomes WHERE request_key = key LIMIT 1) IS NULL
     ORDER BY key, number
   ), named AS (
@@ -122,7 +114,10 @@ BEGIN
     INSERT INTO request_outcomes
     SELECT key, md5('put ' || path)::uuid, uptime_s, is_client_key, make_stored_outcome(file_id, size, adler32)
     FROM linked)
-  SELECT array_agg(CASE WHEN number IN (SELECT number FROM linked) THEN class_id END) INTO class_ids FROM listed;
+  SELECT array_agg(number) numbers, array_agg(class_id) class_ids INTO links FROM linked;
+  FOR link_index IN 1..coalesce(cardinality(links.numbers), 0) LOOP
+    class_ids[links.numbers[link_index]] := links.class_ids[link_index];
+  END LOOP;
   RETURN class_ids;
 END $$;
 
@@ -165,8 +160,9 @@ DECLARE
 BEGIN
   PERFORM pg_advisory_xact_lock(2, hashtext(path)) FROM unnest(batch.paths) path ORDER BY hashtext(path);
   PERFORM lock_paths(batch.paths);
-  class_ids := link_new_names(batch.parsed, batch.paths, ARRAY(
-    SELECT file_id FROM uploads WHERE file_id = ANY (file_ids) AND NOT (is_aborted OR replica_ids && revoked_replica_ids)
+  class_ids := link_new_names(batch.parsed, ARRAY(
+    SELECT file_id FROM uploads
+    WHERE file_id = ANY (file_ids) AND NOT (is_aborted OR replica_ids && revoked_replica_ids)
     ORDER BY file_id FOR UPDATE));
   FOREACH upload IN ARRAY batch.parsed LOOP
     IF class_ids[upload.number] IS NULL OR upload.size = 0 THEN unusual_ids := unusual_ids || upload.file_id; END IF;
