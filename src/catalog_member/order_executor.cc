@@ -148,6 +148,7 @@ Status OrderExecutor::mirror_member() {
 }
 
 Status OrderExecutor::follow_primary() {
+  if (postgresql_.is_promoted()) FTA_TRY(fence_server());  // Even if its successor is unreachable.
   const NodeConfig primary = FTA_TRY(find_upstream());
   const int64_t term = state_.order.term;
   for (bool has_forked = true; has_forked;) {
