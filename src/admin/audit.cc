@@ -50,8 +50,7 @@ Result<AuditReport> audit_node(const node::NodeContext& context, const catalog::
   const std::jthread lease_watcher = run_periodically(kLeaseCheckIntervalS, [&](const std::stop_token&) {
     const auto list = context.membership.get_nodes();
     const catalog::NodeInfo* current = catalog::find_node(*list, node.node_id);
-    if (current != nullptr && !current->is_alive && current->heartbeat_count >= node.heartbeat_count)
-      call.request_stop();
+    if (current != nullptr && !current->is_alive) call.request_stop();
   });
   const std::string url = node.url + kAuditPath + node::format_recipient_query(node.node_id);
   auto report = context.call_node<AuditReport>(url, request, kAuditTimeoutS, call.get_token());
@@ -66,6 +65,8 @@ Result<AuditOutcome> audit_cluster(const node::NodeContext& context, const Audit
                                    const std::stop_token& stop) {
   std::vector<std::pair<std::string, std::future<Result<AuditReport>>>> parts;
   const AuditPlan plan = FTA_TRY(plan_audit(context));
+  // A list that is older than the plan would show a node that has just returned as dead.
+  FTA_TRY(context.membership.refresh_nodes(context.config.settings.catalog_wait_s));
   parts.emplace_back("catalog", std::async(std::launch::async, [&] { return audit_catalog(context.get_catalog()); }));
   for (const auto& part : plan) {
     parts.emplace_back(part.first, std::async(std::launch::async, [&] {

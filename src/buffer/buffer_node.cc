@@ -50,7 +50,7 @@ struct BufferNode::Parts {
   }
 
   void fill_report(catalog::NodeReport& report) {
-    local.table.set_repack_reserve(context.membership.get_nodes()->repack_reserve_fraction);
+    local.table.set_repack_reserve(context.membership.get_nodes()->leader.repack_reserve_fraction);
     report.buffer = local.table.get_report();
     if (const Status status = local.get_disk_status(); !status) {
       report.buffer.ingest_available_bytes = 0;

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <utility>
 
 #include "common/clock.h"
 
@@ -26,13 +27,12 @@ class PollTrigger {
     return drained_.wait_for(lock, Seconds(timeout_s), [&] { return drained_poll_number_ >= poll_number; });
   }
 
-  // For the poller: waits for a request or for `interval_s`. Returns false if `stop` is requested.
+  // For the poller: waits for a request or for `interval_s`. Returns true after a request.
   bool begin_poll(double interval_s, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     requested_.wait_for(lock, stop, Seconds(interval_s), [&] { return is_requested_; });
-    is_requested_ = false;
     ++started_poll_count_;
-    return !stop.stop_requested();
+    return std::exchange(is_requested_, false);
   }
 
   // For the poller: the current poll has applied the last notice.

@@ -10,8 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/membership.h"
 #include "catalog/namespace_operations.h"
-#include "catalog/node_operations.h"
 #include "common/result.h"
 
 namespace fta::node {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/fault_point.h"
-#include "node/poll_interval.h"
 
 namespace fta::buffer {
 namespace {
@@ -11,6 +10,8 @@ namespace {
 constexpr size_t kBatchSize = 2000;
 constexpr size_t kMaxDeferredCount = 20'000;
 constexpr double kRetryDelayS = 0.5;
+constexpr double kSlowPollIntervalS =
+    2;  // While the catalog holds notices: it confirms them, and covers lost wake-ups.
 constexpr double kResolveIntervalS = 2;
 
 bool is_draining(const catalog::Membership& membership) {
@@ -34,13 +35,19 @@ StateFollower::StateFollower(node::NodeContext& context, LocalReplicas& local)
       follower_(std::bind_front(&StateFollower::follow_catalog, this)) {}
 
 void StateFollower::follow_catalog(const std::stop_token& stop) {
-  const double interval_s =
-      node::get_poll_interval_s(context_.config, Role::buffer, context_.config.settings.notice_poll_interval_s);
-  while (local_.poll_trigger.begin_poll(interval_s, stop)) {
-    const Status status = poll_notices()
-                              .and_then([&] { return evict_replicas(); })
-                              .and_then([&] { return abort_stale_uploads(); })
-                              .and_then([&] { return resolve_replicas_in_doubt(); });
+  catalog::WakeUps::Listener listener(context_.membership.get_wake_ups(), catalog::WakeUp::notices);
+  double polled_at_s = 0;
+  for (Status status; !stop.stop_requested();) {
+    const bool is_requested = local_.poll_trigger.begin_poll(context_.config.settings.notice_poll_interval_s, stop);
+    if (stop.stop_requested()) return;
+    const bool is_poll_due =
+        listener.wait_for_wake_up(0) || is_requested || !status ||
+        (context_.membership.has_orders() && get_monotonic_s() >= polled_at_s + kSlowPollIntervalS);
+    if (is_poll_due) polled_at_s = get_monotonic_s();
+    status = (is_poll_due ? poll_notices() : Status{})
+                 .and_then([&] { return evict_replicas(); })
+                 .and_then([&] { return abort_stale_uploads(); })
+                 .and_then([&] { return resolve_replicas_in_doubt(); });
     if (!status && sleep_for(kRetryDelayS, stop)) {
       spdlog::warn("retrying to follow the catalog after: {}", status.error().message);
     }

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <random>
 
 #include "catalog/retry.h"
 #include "common/clock.h"
@@ -17,6 +16,8 @@ namespace {
 
 constexpr const char* kNodeStateFile = "node.json";
 constexpr double kLookUpTimeoutS = 2;
+constexpr double kRefreshRetryDelayS = 0.01;
+constexpr double kHeartbeatJitter = 0.1;
 
 Result<CatalogPosition> read_position(const ClusterConfig& config, const NodeConfig& node) {
   const Result<NodeState> result = read_node_state(node.data_directory);
@@ -48,11 +49,6 @@ Result<NodeState> read_node_state(const std::filesystem::path& data_directory) {
   return state;
 }
 
-const NodeInfo* find_node(const NodeList& list, NodeId node_id) {
-  const auto found = std::ranges::find(list.nodes, node_id, &NodeInfo::node_id);
-  return found == list.nodes.end() ? nullptr : &*found;
-}
-
 Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config, const NodeConfig& node) {
   std::unique_ptr<Membership> self(new Membership);
   const std::filesystem::path directory = node.data_directory;
@@ -63,6 +59,7 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   }
   self->cluster_id_ = config.cluster_id;
   self->node_name_ = node.name;
+  self->role_ = node.role;
   self->state_path_ = directory / kNodeStateFile;
   const CatalogPosition position = FTA_TRY(read_position(config, node));
   self->catalog_ = std::make_unique<Catalog>(config, CatalogOptions{node.name, position, exit_with_alarm});
@@ -71,30 +68,54 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
                              generate_random_id()};
   self->registration_ = FTA_TRY(retry_while_unavailable([&] { return self->catalog_->call(request); }));
   self->ids_ = std::make_unique<IdGenerator>(self->get_incarnation());
-  const double wait_s = config.settings.catalog_wait_s;
-  FTA_TRY(retry_while_unavailable([&] { return self->refresh_nodes(wait_s); }));
+  const double interval_s = config.settings.heartbeat_interval_s;
+  self->start_heartbeats(interval_s);
+  self->subscribe_to_wake_ups();
+  FTA_TRY(retry_while_unavailable([&] { return self->refresh_nodes(config.settings.catalog_wait_s); }));
+  self->start_following_nodes(config.settings);
   self->save_position();
   spdlog::info("joined cluster {} with node_id={} incarnation={}", config.cluster_id, self->get_node_id(),
                self->get_incarnation());
 
-  // Separate threads, so that a slow disk cannot delay the heartbeat. Every node reads the list of all nodes, so the
-  // interval of that grows with the cluster: these threads read at most 100 lists and 8,000 rows a second.
-  const double interval_s = config.settings.heartbeat_interval_s;
-  const auto node_count = static_cast<double>(config.nodes.size());
-  const double list_interval_s = std::max({interval_s / 2, node_count / 100, node_count * node_count / 8'000});
-  Membership* membership = self.get();
-  self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->send_heartbeat(); }));
-  self->threads_.push_back(run_periodically(interval_s, [=](const auto&) { membership->save_position(); }));
-  self->threads_.push_back(run_periodically(0, [=](const std::stop_token& stop) {
-    // Random, or the nodes that started together would all read the list at the same moments.
-    std::random_device random;
-    if (!sleep_for(std::uniform_real_distribution(0.5, 1.5)(random) * list_interval_s, stop)) return;
-    const ProgressWatch watch("the refresh of the node list");
-    FTA_FAULT_POINT("membership.before_refresh");
-    if (const Status status = membership->refresh_nodes(wait_s); !status)
-      spdlog::warn("keeping the old node list: {}", status.error().message);
-  }));
+  // A separate thread, so that a slow disk cannot delay the heartbeat.
+  self->threads_.push_back(
+      run_periodically(interval_s, [membership = self.get()](const auto&) { membership->save_position(); }));
   return self;
+}
+
+void Membership::subscribe_to_wake_ups() {
+  for (const NodeId node_id : {NodeId{}, get_node_id()}) {
+    subscriptions_.push_back(catalog_->subscribe(get_wake_up_topic(node_id), [this, node_id](std::string_view name) {
+      WakeUp wake_up = WakeUp::term;
+      // Both subscriptions receive an empty payload from a new primary.
+      if (name.empty() ? !node_id : boost::describe::enum_from_string(std::string(name).c_str(), wake_up)) {
+        wake_ups_.notify_listeners(wake_up);
+      }
+    }));
+  }
+}
+
+void Membership::start_heartbeats(double interval_s) {
+  threads_.emplace_back([this, interval_s](const std::stop_token& stop) {
+    for (WakeUps::Listener listener(wake_ups_, WakeUp::term); !stop.stop_requested();) {
+      send_heartbeat();
+      // Random, or all nodes would stay in step after a failover.
+      listener.wait_for_wake_up(interval_s * (1 - kHeartbeatJitter * draw_fraction()), stop);
+    }
+  });
+}
+
+void Membership::start_following_nodes(const Settings& settings) {
+  threads_.emplace_back([this, interval_s = settings.heartbeat_interval_s,
+                         wait_s = settings.catalog_wait_s](const std::stop_token& stop) {
+    for (WakeUps::Listener listener(wake_ups_, WakeUp::nodes); !stop.stop_requested();) {
+      const bool has_changes = listener.wait_for_wake_up(2 * interval_s, stop);
+      const ProgressWatch watch("the refresh of the node list");
+      FTA_FAULT_POINT("membership.before_refresh");
+      const Status status = has_changes ? refresh_nodes(wait_s) : Status{};
+      if (!status) spdlog::warn("keeping the old node list: {}", status.error().message);
+    }
+  });
 }
 
 Status Membership::check_catalog(const ClusterConfig& config, const NodeConfig& node, double timeout_s) {
@@ -111,14 +132,18 @@ Membership::~Membership() {
 void Membership::send_heartbeat() {
   const ProgressWatch watch("the heartbeat");  // The reporter takes the locks that the role's work depends on.
   const std::lock_guard send_lock(send_mutex_);
-  SendHeartbeat heartbeat{.incarnation = get_incarnation()};
+  SendHeartbeat heartbeat{.sender = registration_, .cursor = get_nodes()->cursor};
   {
     const std::lock_guard lock(reporter_mutex_);
     if (reporter_) reporter_(heartbeat.report);
   }
   if (has_save_failed_) heartbeat.report.alarms.push_back("cannot write " + state_path_.native());
-  const Result<HeartbeatCount> response = catalog_->call(heartbeat);
-  if (response) return;
+  const Result<HeartbeatAnswer> response = catalog_->call(heartbeat);
+  if (response) {
+    has_orders_ = response->has_orders;
+    if (response->has_node_changes) wake_ups_.notify_listeners(WakeUp::nodes);
+    return;
+  }
   if (response.error().code == ErrorCode::halted || response.error().code == ErrorCode::fenced)
     exit_with_alarm(response.error());
   spdlog::warn("heartbeat failed: {}", response.error().message);
@@ -126,10 +151,13 @@ void Membership::send_heartbeat() {
 
 // A failure, as on a full disk, only leaves an older position, so the node goes on.
 void Membership::save_position() {
-  const Status status = replace_file(state_path_, format_json(NodeState{.cluster_id = cluster_id_,
-                                                                        .node_name = node_name_,
-                                                                        .position = catalog_->get_position(),
-                                                                        .incarnation = get_incarnation()}));
+  const std::string state = format_json(NodeState{.cluster_id = cluster_id_,
+                                                  .node_name = node_name_,
+                                                  .position = catalog_->get_position(),
+                                                  .incarnation = get_incarnation()});
+  if (state == saved_state_) return;
+  const Status status = replace_file(state_path_, state);
+  if (status) saved_state_ = state;
   if (!has_save_failed_.exchange(!status) && !status)
     spdlog::error("cannot save the catalog position: {}", status.error().message);
 }
@@ -141,12 +169,21 @@ Status Membership::refresh_nodes(double timeout_s) {
   if (!refresh_lock) return make_error(ErrorCode::unavailable, "the catalog has not listed the nodes yet");
   if (refresh_started_at_s_ > called_at_s) return {};
   const double started_at_s = get_monotonic_s();
-  auto nodes =
-      std::make_shared<const NodeList>(FTA_TRY(catalog_->call(ListNodes{}, called_at_s + timeout_s - started_at_s)));
-  refresh_started_at_s_ = started_at_s;
-  const std::lock_guard lock(nodes_mutex_);
-  nodes_ = std::move(nodes);
-  return {};
+  const double deadline_s = called_at_s + timeout_s;
+  // The server loads a change shortly after it has acknowledged it.
+  for (int64_t required_commit_count = INT64_MAX; get_monotonic_s() < deadline_s; sleep_for(kRefreshRetryDelayS)) {
+    auto nodes = std::make_shared<NodeList>(*get_nodes());
+    NodeChanges changes = FTA_TRY(catalog_->call(GetNodeChanges{role_, nodes->cursor}, deadline_s - get_monotonic_s()));
+    required_commit_count = std::min(required_commit_count, changes.reports.commit_count);
+    const bool is_current = changes.reports.included_commit_count >= required_commit_count;
+    apply_node_changes(*nodes, std::move(changes));
+    const std::lock_guard lock(nodes_mutex_);
+    nodes_ = std::move(nodes);
+    if (!is_current) continue;
+    refresh_started_at_s_ = started_at_s;
+    return {};
+  }
+  return make_error(ErrorCode::unavailable, "the catalog server has not loaded the node list within {} s", timeout_s);
 }
 
 std::shared_ptr<const NodeList> Membership::get_nodes() const {

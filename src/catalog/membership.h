@@ -7,7 +7,8 @@
 #include <thread>
 
 #include "catalog/catalog.h"
-#include "catalog/node_operations.h"
+#include "catalog/node_list.h"
+#include "catalog/wake_ups.h"
 #include "common/file.h"
 
 namespace fta::catalog {
@@ -29,9 +30,6 @@ Result<NodeState> read_node_state(const std::filesystem::path& data_directory);
 // Logs `error`, and terminates the process with Membership::kHaltExitStatus.
 [[noreturn]] void exit_with_alarm(const Error& error);
 
-// Returns null if `list` lacks the node.
-const NodeInfo* find_node(const NodeList& list, NodeId node_id);
-
 // Thread-safe. Terminates the process with kHaltExitStatus when it must not go on (R7), or has been superseded.
 class Membership {
  public:
@@ -48,12 +46,14 @@ class Membership {
   Catalog& get_catalog() { return *catalog_; }
   NodeId get_node_id() const { return registration_.node_id; }
   Incarnation get_incarnation() const { return registration_.incarnation; }
+  const Registration& get_registration() const { return registration_; }
   IdGenerator& get_id_generator() { return *ids_; }
+  WakeUps& get_wake_ups() { return wake_ups_; }
 
-  // All nodes, as of about one heartbeat interval ago. A hint for placement and routing, never for safety.
+  // The node list as of about one heartbeat interval ago. The other nodes' buffer reports can be older.
   std::shared_ptr<const NodeList> get_nodes() const;
 
-  // Makes get_nodes at least as recent as this call. Concurrent calls share one catalog call.
+  // Makes get_nodes include every change that was acknowledged before this call. Concurrent calls share the work.
   Status refresh_nodes(double timeout_s);
 
   // Refreshes the list if it lacks the node, as it does for a while after the node's first start.
@@ -63,6 +63,9 @@ class Membership {
   // destroying what it refers to. The first report is sent by this call, so a node that is ready has reported.
   void set_reporter(std::function<void(NodeReport&)> reporter);
 
+  // HeartbeatAnswer::has_orders of the last heartbeat.
+  bool has_orders() const { return has_orders_; }
+
   // Raises the alarm, halts the whole cluster and exits. For evidence that the catalog is older than this node's data.
   [[noreturn]] void halt_cluster(const std::string& reason);
 
@@ -70,12 +73,19 @@ class Membership {
   Membership() = default;
   void send_heartbeat();
   void save_position();
+  void subscribe_to_wake_ups();
+  void start_heartbeats(double interval_s);
+  void start_following_nodes(const Settings& settings);
 
   std::string cluster_id_;
   std::string node_name_;
+  Role role_ = Role::buffer;
+  std::atomic<bool> has_orders_ = false;
   std::atomic<bool> has_save_failed_ = false;
   std::filesystem::path state_path_;
+  std::string saved_state_;
   File directory_lock_;
+  WakeUps wake_ups_;
   std::unique_ptr<Catalog> catalog_;
   Registration registration_;
   std::unique_ptr<IdGenerator> ids_;
@@ -85,7 +95,8 @@ class Membership {
   std::timed_mutex refresh_mutex_;
   double refresh_started_at_s_ = 0;  // Of the last one that succeeded.
   mutable std::mutex nodes_mutex_;
-  std::shared_ptr<const NodeList> nodes_;
+  std::shared_ptr<const NodeList> nodes_ = std::make_shared<NodeList>();
+  std::vector<Subscription> subscriptions_;
   std::vector<std::jthread> threads_;
 };
 

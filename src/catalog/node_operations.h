@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/operation.h"
+#include "catalog/tape_operations.h"
 #include "common/config.h"
 
 namespace fta::catalog {
@@ -29,16 +29,21 @@ struct BufferReport {
   int64_t max_oversize_repack_bytes = 0;
   int64_t active_stream_count = 0;
   int64_t slowness = 0;  // A buffer::Slowness. Not zero: the node is much slower than the others, which avoid it.
-  FTA_FIELDS(BufferReport, capacity_bytes, used_bytes, ingest_bytes, recall_bytes, repack_bytes, ingest_available_bytes,
-             recall_available_bytes, repack_available_bytes, recall_limit_bytes, repack_limit_bytes,
-             max_recall_file_bytes, max_repack_file_bytes, max_oversize_recall_bytes, max_oversize_repack_bytes,
-             active_stream_count, slowness)
+  bool operator==(const BufferReport&) const = default;
+  FTA_FIELDS(BufferReport, capacity_bytes, ingest_available_bytes, recall_available_bytes, repack_available_bytes,
+             active_stream_count, slowness, used_bytes, ingest_bytes, recall_bytes, repack_bytes, recall_limit_bytes,
+             repack_limit_bytes, max_recall_file_bytes, max_repack_file_bytes, max_oversize_recall_bytes,
+             max_oversize_repack_bytes)
 };
+
+// The placement of replicas needs only this many of the fields, in the order of FTA_FIELDS.
+constexpr int kPlacementFieldCount = 6;
 
 // A backup node's newest base backup.
 struct BackupReport {
   std::optional<double> completed_at_s;  // On the node's clock. Empty before the first.
   double max_age_s = 0;                  // Beyond it, the node raises an alarm.
+  bool operator==(const BackupReport&) const = default;
   FTA_FIELDS(BackupReport, completed_at_s, max_age_s)
 };
 
@@ -51,7 +56,8 @@ struct NodeReport {
   // The leader only: the fraction of each buffer node that ingest and recall must leave to repack, beyond their floors.
   // It is the backpressure that keeps the reclaim deadline.
   double repack_reserve_fraction = 0;
-  FTA_FIELDS(NodeReport, buffer, backup, counters, alarms, repack_reserve_fraction)
+  std::vector<DriveStatus> drives;
+  FTA_FIELDS(NodeReport, drives, buffer, backup, counters, alarms, repack_reserve_fraction)
 };
 
 struct NodeInfo {
@@ -61,15 +67,14 @@ struct NodeInfo {
   std::string url;
   std::string failure_domain;
   Incarnation incarnation;
-  int64_t heartbeat_count = 0;
   bool is_alive = false;     // Its lease has not been expired.
   bool is_ready = false;     // A buffer node has reconciled its inventory (R8).
   bool is_draining = false;  // Takes no new replicas, and evicts all that it can.
   bool is_drained = false;   // It is draining, and has no replica left.
   bool is_removed = false;   // Its process is fenced, and its replicas and drives are dropped. A new start ends this.
   BufferReport buffer;
-  FTA_FIELDS(NodeInfo, node_id, name, role, url, failure_domain, incarnation, heartbeat_count, is_alive, is_ready,
-             is_draining, is_drained, is_removed, buffer)
+  FTA_FIELDS(NodeInfo, node_id, name, role, url, failure_domain, incarnation, is_alive, is_ready, is_draining,
+             is_drained, is_removed, buffer)
 };
 
 struct Registration {
@@ -89,40 +94,26 @@ struct RegisterNode {
   FTA_FIELDS(RegisterNode, name, role, url, failure_domain, process_token)
 };
 
-struct HeartbeatCount {
-  int64_t heartbeat_count = 0;
-  FTA_FIELDS(HeartbeatCount, heartbeat_count)
-};
-
-// Keeps the lease, or renews it after expiry; mounts and uploads that the expiry ended stay ended.
-struct SendHeartbeat {
-  FTA_OPERATION(send_heartbeat, control, HeartbeatCount)
-  Incarnation incarnation;
-  NodeReport report;
-  FTA_FIELDS(SendHeartbeat, incarnation, report)
-};
-
-struct NodeList {
+struct NodeListing {
   std::vector<NodeInfo> nodes;
   Term term;
-  Incarnation leader_incarnation;      // Zero before the first election.
-  double repack_reserve_fraction = 0;  // From the leader's NodeReport.
-  FTA_FIELDS(NodeList, nodes, term, leader_incarnation, repack_reserve_fraction)
+  Incarnation leader_incarnation;  // Zero before the first election.
+  FTA_FIELDS(NodeListing, nodes, term, leader_incarnation)
 };
 
+// For operators. Nodes follow the changes instead; see node_list.h.
 struct ListNodes {
-  FTA_OPERATION(list_nodes, control, NodeList)
+  FTA_OPERATION(list_nodes, single, NodeListing)
   FTA_FIELDS(ListNodes)
 };
 
-// Ends the node's mounts, aborts its uploads and starts the repair of its replicas, unless it has sent a heartbeat
-// since `heartbeat_count`.
-struct ExpireNode {
-  FTA_OPERATION(expire_node, single, Empty)
+struct LeaderInfo {
   Term term;
-  NodeId node_id;
-  int64_t heartbeat_count = 0;
-  FTA_FIELDS(ExpireNode, term, node_id, heartbeat_count)
+  Incarnation incarnation;
+  bool is_lost = false;                // There is no leader, or its process has been replaced or is silent.
+  double repack_reserve_fraction = 0;  // From its NodeReport.
+  bool operator==(const LeaderInfo&) const = default;
+  FTA_FIELDS(LeaderInfo, term, incarnation, is_lost, repack_reserve_fraction)
 };
 
 struct Leadership {

@@ -54,7 +54,9 @@ struct DriveInfo {
   int64_t head_position = 0;
   DriveActivity activity = DriveActivity::idle;
   std::optional<MountInfo> mount;
-  FTA_FIELDS(DriveInfo, drive_id, library_id, is_usable, loaded_tape_id, head_position, activity, mount)
+  int64_t sequence_number = 0;  // Of the DriveStatus that head_position and activity are from.
+  FTA_FIELDS(DriveInfo, drive_id, library_id, is_usable, loaded_tape_id, head_position, activity, mount,
+             sequence_number)
 };
 
 struct PoolName {
@@ -78,12 +80,13 @@ struct SchedulerView {
 };
 
 // Folds the writers' deltas into the summaries. Returns a snapshot unless `last_tick` is the latest tick. Call it
-// several times a second, from one thread: status counts and pin budgets depend on it too.
+// at least once a second, from one thread: status counts and pin budgets depend on it too.
 struct GetSchedulerView {
   FTA_OPERATION(get_scheduler_view, unreplicated, SchedulerView)
   Term term;
   int64_t last_tick = 0;
-  FTA_FIELDS(GetSchedulerView, term, last_tick)
+  int64_t pin_limit_bytes = 0;  // The recall share of the live buffer nodes. Zero until one has reported.
+  FTA_FIELDS(GetSchedulerView, term, last_tick, pin_limit_bytes)
 };
 
 struct MountDecision {

@@ -7,6 +7,7 @@
 #include "catalog_member/member_process.h"
 #include "catalog_member/order_executor.h"
 #include "catalog_member/server_log.h"
+#include "catalog_server/liveness.h"
 #include "catalog_server/server.h"
 #include "http/server.h"
 
@@ -74,6 +75,7 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
   FTA_TRY(postgresql.check_version());
   FTA_TRY(postgresql.prepare_directory());
   catalog_server::ServerOptions server_options{config_, node_, make_superuser_parameters(members_, node_)};
+  server_options.create_extension = catalog_server::make_liveness_factory(config_.settings);
   catalog_server_ = FTA_TRY(catalog_server::Server::start(std::move(server_options)));
   runner_ = FTA_TRY(ElectionRunner::start(members_, node_, directory_, postgresql.is_new(),
                                           std::bind_front(&Supervisor::announce_role, this)));

@@ -107,7 +107,7 @@ Status list_lost_files(const Session& session) {
 }
 
 Status list_nodes(const Session& session) {
-  const catalog::NodeList list = FTA_TRY(session.client.call_admin(catalog::ListNodes{}));
+  const catalog::NodeListing list = FTA_TRY(session.client.call_admin(catalog::ListNodes{}));
   std::vector<NodeRow> rows;
   for (const catalog::NodeInfo& node : list.nodes) {
     if (node.is_removed) continue;

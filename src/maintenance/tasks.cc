@@ -11,26 +11,35 @@ namespace fta::maintenance {
 namespace {
 
 using catalog::MaintenanceFunction;
+using catalog::WakeUp;
 
 constexpr int kAlarmFailureCount = 5;  // In a row.
+constexpr double kSlowPollIntervalS = 2;
 constexpr double kIndexCheckIntervalS = 5;
 
 struct Task {
   MaintenanceFunction function;
-  double interval_s;  // Between polls while nothing is due.
-  int limit;          // Items per transaction; bounds how long it holds row locks.
+  double interval_s;              // The pause after a step that finds nothing.
+  int limit;                      // Items per transaction; bounds how long it holds row locks.
+  std::optional<WakeUp> wake_up;  // Empty for tasks that a time makes due, and for those that are not urgent.
   double min_lag_s = 0;
 };
 
 // A second purge thread slows the requests of clients, so it helps only once the first has fallen behind.
 constexpr Task kTasks[] = {
-    {MaintenanceFunction::purge_deleted, 0.1, 1000},      {MaintenanceFunction::purge_deleted, 1, 1000, 180},
-    {MaintenanceFunction::sweep_repairs, 0.2, 200},       {MaintenanceFunction::sweep_repacks, 0.2, 200},
-    {MaintenanceFunction::reclaim_tapes, 0.25, 0},        {MaintenanceFunction::expire_pins, 0.5, 1000},
-    {MaintenanceFunction::resume_deferred, 0.5, 1000},    {MaintenanceFunction::grant_pins, 0.2, 200},
-    {MaintenanceFunction::reassign_recalls, 0.5, 200},    {MaintenanceFunction::fail_unloadable_recalls, 2, 200},
-    {MaintenanceFunction::purge_removed_nodes, 2, 200},   {MaintenanceFunction::lower_future_times, 2, 1000},
-    {MaintenanceFunction::rewrite_moved_links, 0.5, 200},
+    {MaintenanceFunction::purge_deleted, 0.1, 1000, WakeUp::purge},
+    {MaintenanceFunction::purge_deleted, 1, 1000, WakeUp::purge, 180},
+    {MaintenanceFunction::sweep_repairs, 0.2, 200, WakeUp::repairs},
+    {MaintenanceFunction::sweep_repacks, 0.2, 200, WakeUp::repacks},
+    {MaintenanceFunction::reclaim_tapes, 0.25, 0, WakeUp::reclaim},
+    {MaintenanceFunction::expire_pins, 0.5, 1000},
+    {MaintenanceFunction::resume_deferred, 0.5, 1000},
+    {MaintenanceFunction::grant_pins, 0.2, 200, WakeUp::pins},
+    {MaintenanceFunction::reassign_recalls, 0.5, 200, WakeUp::pins},
+    {MaintenanceFunction::fail_unloadable_recalls, 2, 200},
+    {MaintenanceFunction::purge_removed_nodes, 2, 200},
+    {MaintenanceFunction::lower_future_times, 2, 1000},
+    {MaintenanceFunction::rewrite_moved_links, 0.5, 200, WakeUp::links},
 };
 
 Result<catalog::ItemCount> run_step(catalog::Catalog& catalog, const Task& task, catalog::Term term) {
@@ -49,16 +58,18 @@ Result<catalog::ItemCount> run_step(catalog::Catalog& catalog, const Task& task,
 
 }  // namespace
 
-MaintenanceTasks::MaintenanceTasks(catalog::Membership& membership, const Settings& settings, catalog::Term term) {
+MaintenanceTasks::MaintenanceTasks(catalog::Membership& membership, const Settings& settings, catalog::Term term)
+    : wake_ups_(membership.get_wake_ups()) {
   catalog::Catalog& catalog = membership.get_catalog();
   for (const Task& task : kTasks) {
-    start_task(get_name(task.function), task.interval_s,
+    start_task(get_name(task.function), task.interval_s, task.wake_up,
                [&catalog, task, term](const auto&) { return run_step(catalog, task, term); });
   }
   const catalog::ExpireRecords expiry{term, 2000, settings.idempotency_key_lifetime_s,
                                       settings.stage_request_lifetime_s, settings.delete_log_lifetime_s};
-  start_task(catalog::ExpireRecords::kFunction, 2, [&catalog, expiry](const auto&) { return catalog.call(expiry); });
-  start_task("rebuild_next_index", kIndexCheckIntervalS, [&catalog, term](const std::stop_token& stop) {
+  start_task(catalog::ExpireRecords::kFunction, kSlowPollIntervalS, {},
+             [&catalog, expiry](const auto&) { return catalog.call(expiry); });
+  start_task("rebuild_next_index", kIndexCheckIntervalS, {}, [&catalog, term](const std::stop_token& stop) {
     return rebuild_next_index(catalog, term, stop).map([] { return catalog::ItemCount{}; });
   });
 }
@@ -75,9 +86,9 @@ std::vector<std::string> MaintenanceTasks::get_alarms() const {
   return alarms;
 }
 
-void MaintenanceTasks::start_task(const char* name, double interval_s, Step step) {
-  threads_.push_back(run_periodically(interval_s, [this, name, step = std::move(step), index = threads_.size(),
-                                                   failure_count = int64_t{0}](const std::stop_token& stop) mutable {
+void MaintenanceTasks::start_task(const char* name, double interval_s, std::optional<WakeUp> wake_up, Step step) {
+  auto run_steps = [this, name, step = std::move(step), index = threads_.size(),
+                    failure_count = int64_t{0}](const std::stop_token& stop) mutable {
     while (!stop.stop_requested()) {
       const Result<catalog::ItemCount> progress = step(stop);
       if (!progress) spdlog::warn("maintenance task {} will be repeated: {}", name, progress.error().message);
@@ -91,9 +102,20 @@ void MaintenanceTasks::start_task(const char* name, double interval_s, Step step
         alarms_[index] =
             fmt::format("maintenance task {} keeps failing: {}", name, message.substr(0, message.find('\n')));
       }
-      if (!progress || progress->item_count == 0) return;
+      if (!progress || progress->item_count == 0) return progress.has_value();
     }
-  }));
+    return true;
+  };
+  threads_.emplace_back(
+      [this, interval_s, wake_up, run_steps = std::move(run_steps)](const std::stop_token& stop) mutable {
+        std::optional<catalog::WakeUps::Listener> listener;
+        if (wake_up) listener.emplace(wake_ups_, *wake_up);
+        while (!stop.stop_requested()) {
+          const bool is_done = run_steps(stop);
+          sleep_for(interval_s, stop);
+          if (is_done && listener) listener->wait_for_wake_up(kSlowPollIntervalS - interval_s, stop);
+        }
+      });
 }
 
 }  // namespace fta::maintenance

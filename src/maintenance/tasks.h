@@ -23,9 +23,11 @@ class MaintenanceTasks {
  private:
   using Step = std::function<Result<catalog::ItemCount>(const std::stop_token&)>;
 
-  // Repeats `step` while it finds work, and then every `interval_s`.
-  void start_task(const char* name, double interval_s, Step step);
+  // Repeats `step` while it finds work. It then pauses for `interval_s`, and further until `wake_up`, if there is one,
+  // or until the slow poll.
+  void start_task(const char* name, double interval_s, std::optional<catalog::WakeUp> wake_up, Step step);
 
+  catalog::WakeUps& wake_ups_;
   mutable std::mutex alarms_mutex_;
   std::map<size_t, std::string> alarms_;  // By the task's index in threads_.
   std::vector<std::jthread> threads_;

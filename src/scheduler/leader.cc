@@ -12,9 +12,35 @@ namespace fta::scheduler {
 namespace {
 
 constexpr double kTickIntervalS = 0.04;
+constexpr double kIdleTickIntervalS = 0.5;  // Covers timers, such as reclaim deadlines, and lost wake-ups.
 constexpr double kRetryDelayS = 0.2;
 constexpr double kReapplyIntervalS = 10;  // A catalog failover can undo decisions without causing a snapshot.
 constexpr double kDecisionLifetimeS = 2;  // After this, new decisions are better than a retry of the old ones.
+
+// With mounts or queued jobs, the passing of time alone changes the decisions.
+bool is_idle(const ClusterState& state) {
+  const auto has_jobs = [](const auto& entry) {
+    return entry.second.ingest_queue.job_count + entry.second.repack_queue.job_count > 0;
+  };
+  return state.recall_queues.empty() && std::ranges::none_of(state.pools, has_jobs) &&
+         std::ranges::none_of(state.drives, [](const DriveInfo& drive) { return drive.mount.has_value(); });
+}
+
+int64_t sum_recall_limits(const catalog::NodeList& list) {
+  int64_t limit_bytes = 0;
+  for (const catalog::NodeInfo& node : list.nodes) limit_bytes += node.is_alive ? node.buffer.recall_limit_bytes : 0;
+  return limit_bytes;
+}
+
+// The catalog has a drive's position only as of its last change of mount or cartridge.
+void update_drive_positions(std::vector<DriveInfo>& drives, const catalog::NodeList& list) {
+  for (DriveInfo& drive : drives) {
+    const auto entry = list.drives.find(drive.drive_id);
+    if (entry == list.drives.end() || entry->second.sequence_number <= drive.sequence_number) continue;
+    drive.head_position = entry->second.head_position;
+    drive.activity = entry->second.activity;
+  }
+}
 
 }  // namespace
 
@@ -24,12 +50,16 @@ Leader::Leader(catalog::Membership& membership, const Settings& settings, catalo
       metrics_(metrics),
       state_(settings),
       maintenance_tasks_(membership, settings, term),
-      tick_thread_(run_periodically(kTickIntervalS, [this](const std::stop_token& stop) {
-        const Status status = run_tick();
-        if (status) return;
-        spdlog::warn("term={}: the scheduling tick failed and is repeated: {}", term_, status.error().message);
-        sleep_for(kRetryDelayS, stop);
-      })) {}
+      tick_thread_(run_periodically(0, std::bind_front(&Leader::run_tick_and_wait, this))) {}
+
+void Leader::run_tick_and_wait(const std::stop_token& stop) {
+  if (const Status status = run_tick(); !status) {
+    spdlog::warn("term={}: the scheduling tick failed and is repeated: {}", term_, status.error().message);
+    sleep_for(kRetryDelayS, stop);
+  } else if (sleep_for(kTickIntervalS, stop) && is_idle(state_) && !applied_request_.empty()) {
+    tick_listener_.wait_for_wake_up(kIdleTickIntervalS, stop);
+  }
+}
 
 void Leader::fill_report(catalog::NodeReport& report) const {
   report.alarms = maintenance_tasks_.get_alarms();
@@ -42,14 +72,17 @@ Status Leader::run_tick() {
   const ProgressWatch watch("the scheduling tick");
   const double start_s = get_monotonic_s();
   TickDurations tick;
+  const int64_t pin_limit_bytes = sum_recall_limits(*membership_.get_nodes());
   catalog::SchedulerView view =
-      FTA_TRY(membership_.get_catalog().call(catalog::GetSchedulerView{.term = term_, .last_tick = last_tick_}));
+      FTA_TRY(membership_.get_catalog().call(catalog::GetSchedulerView{term_, last_tick_, pin_limit_bytes}));
   last_tick_ = view.tick;
   if (view.is_snapshot) applied_request_.clear();
   tick.view_s = get_monotonic_s() - start_s;
 
+  const auto node_list = membership_.get_nodes();
+  update_drive_positions(view.drives, *node_list);
   state_.apply_view(std::move(view));
-  state_.buffer = sum_buffer_reports(membership_.get_nodes()->nodes);
+  state_.buffer = sum_buffer_reports(node_list->nodes);
   catalog::ApplyDecisions decisions = policy_.decide_mounts(state_);
   decisions.term = term_;
   tick.decide_s = get_monotonic_s() - start_s - tick.view_s;

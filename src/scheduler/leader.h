@@ -22,6 +22,7 @@ class Leader {
   void fill_report(catalog::NodeReport& report) const;  // Thread-safe.
 
  private:
+  void run_tick_and_wait(const std::stop_token& stop);
   Status run_tick();
   Result<bool> apply_decisions(const catalog::ApplyDecisions& decisions);
   Status start_reroutes();
@@ -31,6 +32,7 @@ class Leader {
   LeaderMetrics& metrics_;
   ClusterState state_;
   Policy policy_;
+  catalog::WakeUps::Listener tick_listener_{membership_.get_wake_ups(), catalog::WakeUp::tick};
   int64_t last_tick_ = 0;
   std::string applied_request_;  // The last ApplyDecisions, if repeating it would change nothing.
   double applied_at_s_ = 0;

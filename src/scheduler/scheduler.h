@@ -1,4 +1,4 @@
-// The scheduler role: leader election, expiry of leases, and the leader's work while this process leads.
+// The scheduler role: leader election, and the leader's work while this process leads.
 #pragma once
 
 #include <memory>
@@ -7,7 +7,6 @@
 
 #include "node/context.h"
 #include "scheduler/leader.h"
-#include "scheduler/lease_monitor.h"
 
 namespace fta::scheduler {
 
@@ -18,14 +17,13 @@ class Scheduler {
   ~Scheduler();
 
  private:
-  void watch_nodes();
-  void follow_leadership(const catalog::NodeList& list);
-  void expire_nodes(const catalog::NodeList& list);
+  void watch_leader();
+  void follow_leadership(const catalog::LeaderInfo& leader);
 
   catalog::Membership& membership_;
   const Settings settings_;
   std::shared_ptr<LeaderMetrics> metrics_;  // Shared with a route.
-  LeaseMonitor monitor_;
+  catalog::Term min_term_;   // A node list with a lower term is older than this scheduler's last election.
   std::mutex leader_mutex_;  // Guards changes of leader_, and its use outside the watch thread.
   std::unique_ptr<Leader> leader_;
   std::jthread watch_thread_;

@@ -9,7 +9,6 @@
 #include "common/progress.h"
 #include "common/random.h"
 #include "node/audit_route.h"
-#include "node/poll_interval.h"
 #include "tape/drive_worker.h"
 #include "tape/library_audit.h"
 #include "tape/shared_scan.h"
@@ -18,7 +17,10 @@
 namespace fta::tape {
 namespace {
 
-constexpr double kSyncIntervalS = 0.05;
+constexpr double kActivitySampleIntervalS = 0.05;  // The leader estimates the drives' rates from their activities.
+// These two slow polls cover lost wake-ups: while the catalog reports new orders, and while a mount runs.
+constexpr double kOrderPollIntervalS = 2;
+constexpr double kMountPollIntervalS = 5;
 constexpr double kMinSyncIntervalS = 0.005;  // Lets the changes of many drives share a call.
 constexpr double kMinScanLockTimeoutS = 3;
 
@@ -47,7 +49,8 @@ class RunningTapeServer final : public TapeServer {
       workers_.try_emplace(drive_ids[index], context, replicas_, limits, std::move(drive));
     }
     context.membership.set_reporter([this](catalog::NodeReport& report) { fill_report(report); });
-    sync_thread_ = run_periodically(kMinSyncIntervalS, [this](const std::stop_token& stop) { sync_drives(stop); });
+    request_sync();
+    sync_thread_ = run_periodically(kMinSyncIntervalS, [this](const std::stop_token& stop) { follow_drives(stop); });
     scan_thread_ = run_periodically(0, [&context, &library](const std::stop_token& stop) {
       const double requested_at_s = get_unix_time_s();
       // Random, or libraries that started together would all list their tapes at the same moments.
@@ -64,20 +67,29 @@ class RunningTapeServer final : public TapeServer {
   }
 
  private:
-  void request_sync() {
-    const std::scoped_lock lock(mutex_);
-    is_sync_requested_ = true;
-    sync_requested_.notify_one();
+  void request_sync() { context_.membership.get_wake_ups().notify_listeners(catalog::WakeUp::mounts); }
+
+  // A change of mount or cartridge takes a transaction. A change of activity goes only to the catalog server's memory.
+  void follow_drives(const std::stop_token& stop) {
+    const double heartbeat_interval_s = context_.config.settings.heartbeat_interval_s;
+    bool is_sync_due = listener_.wait_for_wake_up(has_mounts_ ? kActivitySampleIntervalS : heartbeat_interval_s, stop);
+    const ProgressWatch watch("the synchronization of the drives");
+    const double sync_age_s = get_monotonic_s() - synced_at_s_;
+    is_sync_due |= context_.membership.has_orders() && sync_age_s >= kOrderPollIntervalS;
+    is_sync_due |= has_mounts_ && sync_age_s >= kMountPollIntervalS;
+    catalog::ReportDrives report{.sender = context_.membership.get_registration()};
+    for (const auto& [drive_id, worker] : workers_) {
+      const catalog::DriveStatus status = worker.get_drive().get_status();
+      if (std::exchange(reported_activities_[drive_id], status.activity) == status.activity) continue;
+      report.drives.push_back(status);
+      is_sync_due |= status.activity == catalog::DriveActivity::mount;  // The drive is taking the cartridge.
+    }
+    // After a failure, the next heartbeat delivers the statuses.
+    if (!report.drives.empty()) std::ignore = context_.get_catalog().call(report, heartbeat_interval_s);
+    if (is_sync_due) sync_drives(stop);
   }
 
   void sync_drives(const std::stop_token& stop) {
-    const double interval_s = node::get_poll_interval_s(context_.config, Role::tape, kSyncIntervalS);
-    {
-      std::unique_lock lock(mutex_);
-      sync_requested_.wait_for(lock, stop, Seconds(interval_s - kMinSyncIntervalS), [&] { return is_sync_requested_; });
-      is_sync_requested_ = false;
-    }
-    const ProgressWatch watch("the synchronization of the drives");
     catalog::SyncDrives request{.incarnation = context_.membership.get_incarnation()};
     for (const auto& [drive_id, worker] : workers_) {
       const catalog::DriveStatus status = worker.get_drive().get_status();
@@ -87,8 +99,10 @@ class RunningTapeServer final : public TapeServer {
     if (!orders) {
       spdlog::warn("cannot synchronize the drives, retrying: {}", orders.error().message);
       sleep_for(context_.config.settings.heartbeat_interval_s, stop);
-      return;
+      return request_sync();
     }
+    synced_at_s_ = get_monotonic_s();
+    has_mounts_ = !orders->empty();
     for (const catalog::DriveStatus& status : request.statuses) {
       synced_sequence_numbers_[status.drive_id] = status.sequence_number;
     }
@@ -102,7 +116,7 @@ class RunningTapeServer final : public TapeServer {
     int faulty_count = 0;
     for (const auto& [drive_id, worker] : workers_) {
       worker.get_drive().add_counters(counters);
-      if (!worker.get_drive().get_status().is_faulty) continue;
+      if (!report.drives.emplace_back(worker.get_drive().get_status()).is_faulty) continue;
       ++faulty_count;
       report.alarms.push_back(
           fmt::format("drive {} is out of service after repeated errors", worker.get_drive().get_drive_name()));
@@ -136,9 +150,10 @@ class RunningTapeServer final : public TapeServer {
                                           .Add({});
   buffer::ReplicaClient replicas_;
   std::stop_source shutdown_;
-  std::mutex mutex_;
-  std::condition_variable_any sync_requested_;
-  bool is_sync_requested_ = true;
+  catalog::WakeUps::Listener listener_{context_.membership.get_wake_ups(), catalog::WakeUp::mounts};
+  bool has_mounts_ = false;
+  double synced_at_s_ = 0;
+  std::map<DriveId, catalog::DriveActivity> reported_activities_;
   std::map<DriveId, int64_t> synced_sequence_numbers_;
   std::map<DriveId, DriveWorker> workers_;
   std::jthread sync_thread_;

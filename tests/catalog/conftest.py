@@ -146,9 +146,14 @@ class Catalog(Session):
         page = self.require("get_stage_request", request_id=request_id, user="user", limit=100)
         return {file["path"]: file["state"] for file in page["files"]}
 
+    def store_report(self, node, report):
+        self.query("UPDATE incarnations SET report = %s WHERE incarnation = %s", json.dumps(report),
+                   node["incarnation"])
+
     def set_pin_limit(self, limit_bytes):
-        self.require("send_heartbeat", **self.buffers[0], report={"buffer": {"recall_limit_bytes": limit_bytes}})
-        self.require("get_scheduler_view", term=self.term, last_tick=0)
+        self.store_report(self.buffers[0], {"buffer": {"recall_limit_bytes": limit_bytes}})
+        total_bytes = self.get_value("SELECT sum((report#>'{buffer,recall_limit_bytes}')::bigint) FROM node_reports")
+        self.require("get_scheduler_view", term=self.term, last_tick=0, pin_limit_bytes=int(total_bytes))
 
     def maintain(self):
         for function in ("purge_deleted", "sweep_repairs", "sweep_repacks", "reclaim_tapes", "expire_pins",

@@ -22,11 +22,17 @@ def test_queue_counts_are_exact_before_and_after_folding(catalog):
     assert catalog.require("get_status")["buffer"]["oldest_unarchived_age_s"] > 0
 
 
+def get_stored_report(catalog, node):
+    rows = catalog.require("load_membership", after_version=0)["rows"]
+    return next(row["stored"] for row in rows if row["node"]["node_id"] == node["node_id"])
+
+
 def test_counters_outlive_their_incarnation(catalog):
     for mount_count in (3, 4, 5):
         node = catalog.register("restarted", "tape")
-        catalog.require("send_heartbeat", **node, report={"counters": {"mount_count": mount_count}, "alarms": []})
-    assert catalog.require("get_status")["tape"]["mount_count"] == 12
+        stored = get_stored_report(catalog, node) | {"report": {"counters": {"mount_count": mount_count}}}
+        catalog.require("store_reports", reports=[stored | node])
+    assert get_stored_report(catalog, catalog.register("restarted", "tape"))["past_counters"] == {"mount_count": 12}
 
 
 def test_scheduler_view_names_the_pools(catalog):
@@ -38,7 +44,7 @@ def test_archive_explanations(catalog):
     file_id = catalog.put("/a")
     catalog.require("set_tapes_disabled", names=["L1-000001", "L1-000002", "L1-000003"], is_disabled=True)
     assert get_wait_codes(catalog, "/a") == ["queued", "no_tape"]
-    catalog.require("send_heartbeat", **catalog.servers[0], report={"alarms": ["pool pool-0 has no scratch tape"]})
+    catalog.store_report(catalog.servers[0], {"alarms": ["pool pool-0 has no scratch tape"]})
     assert catalog.require("explain_file", path="/a")[0]["detail"].endswith("; pool pool-0 has no scratch tape")
     mount = catalog.mount(1, "write")
     catalog.claim(mount)
@@ -57,10 +63,10 @@ def test_recall_explanations(catalog, mount_kind, expected_code):
     catalog.stage("/a")
     assert get_wait_codes(catalog, "/a") == ["no_buffer_space"]
     for limit_bytes, oversize_code in ((99, "queued"), (100, "no_buffer_space")):
-        catalog.require("send_heartbeat", **catalog.buffers[0],
-                        report={"buffer": {"recall_limit_bytes": limit_bytes, "max_oversize_recall_bytes": 200}})
+        catalog.store_report(catalog.buffers[0],
+                             {"buffer": {"recall_limit_bytes": limit_bytes, "max_oversize_recall_bytes": 200}})
         assert get_wait_codes(catalog, "/a") == [oversize_code]
-    catalog.require("send_heartbeat", **catalog.buffers[0], report={"buffer": {"max_recall_file_bytes": 100}})
+    catalog.store_report(catalog.buffers[0], {"buffer": {"max_recall_file_bytes": 100}})
     assert get_wait_codes(catalog, "/a") == ["queued"]
     catalog.mount(catalog.get_value("SELECT tape_id FROM recall_jobs"), mount_kind)
     assert get_wait_codes(catalog, "/a") == [expected_code]

@@ -155,7 +155,7 @@ def test_expiry_revokes_mounts_and_uploads_and_orders_copies(catalog):
     upload = catalog.begin_upload("/g")
     record = catalog.write_jobs(catalog.mount(1, "write"))
     for node in (catalog.servers[0], catalog.buffers[1]):
-        catalog.require("expire_node", term=catalog.term, node_id=node["node_id"], heartbeat_count=1)
+        catalog.require("expire_node", incarnation=node["incarnation"])
     assert catalog.call("record_segments", **record)["error_code"] == "fenced"
     assert catalog.call("commit_upload", **upload)["error_code"] == "fenced"
     catalog.maintain()

@@ -97,7 +97,7 @@ def test_pin_of_another_user_does_not_raise_the_limit(catalog):
 
 def test_two_users_leave_space_on_one_node_for_a_third(catalog):
     file_ids = archive_files(catalog, 6)
-    catalog.require("send_heartbeat", **catalog.buffers[1], report={"buffer": {"recall_limit_bytes": 390}})
+    catalog.store_report(catalog.buffers[1], {"buffer": {"recall_limit_bytes": 390}})
     catalog.set_pin_limit(390)
     for index, (path, file_id) in enumerate(file_ids.items()):
         catalog.require("stage_files", **catalog.build_stage(path) | {"user": "first" if index < 3 else "second"})
@@ -107,7 +107,7 @@ def test_two_users_leave_space_on_one_node_for_a_third(catalog):
 
 def test_node_reports_decide_above_a_thousand_pins(catalog):
     def leaves_space(held_bytes):
-        catalog.require("send_heartbeat", **catalog.buffers[0],
-                        report={"buffer": {"recall_limit_bytes": 1000, "recall_bytes": held_bytes}})
+        catalog.store_report(catalog.buffers[0],
+                             {"buffer": {"recall_limit_bytes": 1000, "recall_bytes": held_bytes}})
         return catalog.get_value("SELECT leaves_recall_space('{}', 1001, 100)")
     assert leaves_space(900) and not leaves_space(901)

@@ -111,7 +111,7 @@ def test_swap_that_waited_for_the_purge_records_dead_bytes(catalog):
 def test_record_that_waited_for_the_expiry_is_fenced(catalog):
     catalog.put("/f")
     record = catalog.write_jobs(catalog.mount(1, "write"))
-    expiry = {"term": catalog.term, "node_id": catalog.servers[0]["node_id"], "heartbeat_count": 1}
+    expiry = {"incarnation": catalog.servers[0]["incarnation"]}
     _, outcome = run_overlapping(catalog, ("expire_node", expiry), ("record_segments", record))
     assert outcome["error_code"] == "fenced"
 

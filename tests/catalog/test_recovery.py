@@ -217,12 +217,14 @@ def test_removed_node_keeps_no_rows_and_can_return_with_a_last_copy(catalog):
     node = catalog.buffers[1]
     disk = catalog.build_eviction(1)
     assert "is alive" in catalog.call("remove_nodes", names=["buffer-1"])["error_message"]
-    catalog.require("expire_node", term=catalog.term, node_id=node["node_id"], heartbeat_count=1)
+    catalog.require("expire_node", incarnation=node["incarnation"])
     catalog.require("remove_nodes", names=["buffer-1"])
     catalog.maintain()
     for table in ("replicas", "replica_notices"):
         assert catalog.query(f"SELECT 1 FROM {table} WHERE node_id = %s", node["node_id"]) == []
-    assert catalog.call("send_heartbeat", **node, report={})["error_code"] == "fenced"
+    catalog.require("revive_node", **node)
+    assert not catalog.get_value("SELECT is_alive FROM nodes WHERE name = 'buffer-1'")
+    assert catalog.call("poll_replica_notices", **node, limit=1)["error_code"] == "fenced"
 
     report_empty_disk(catalog, 0)
     node = catalog.register("buffer-1", "buffer")
@@ -237,7 +239,7 @@ def test_tape_of_an_expired_server_is_avoided_at_first(catalog, has_begun, activ
     catalog.mount(2, "write")
     catalog.query("UPDATE mounts SET has_begun = %s", has_begun)
     catalog.query("UPDATE drives SET loaded_tape_id = NULL, activity = %s", activity)
-    catalog.require("expire_node", term=catalog.term, node_id=catalog.servers[0]["node_id"], heartbeat_count=1)
+    catalog.require("expire_node", incarnation=catalog.servers[0]["incarnation"])
     assert catalog.query("SELECT tape_id FROM tapes WHERE retry_at_s > failed_at_s") == [(2,)]
 
 

@@ -46,7 +46,7 @@ def test_catalog_failover_expires_no_lease(cluster):
     check_archiving(cluster, "/file")
     time.sleep(4)  # Longer than lease_timeout_s.
     assert get_term(cluster) == term
-    assert not any("expiring node" in cluster.read_log(name) for name in cluster.get_node_names("scheduler"))
+    assert not any("expiring node" in cluster.read_log(name) for name in cluster.get_node_names())
 
 
 @pytest.mark.settings(schedulers=1)

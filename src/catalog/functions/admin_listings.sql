@@ -1,14 +1,20 @@
 -- The read-only operations of admin_operations.h.
 
+-- request->'reports' has the drives' latest statuses, by drive id.
 CREATE FUNCTION list_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE reports jsonb := request->'reports';
 BEGIN
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object(
-      'name', name, 'library', library_name, 'node', node_name, 'state', state, 'activity', CASE WHEN is_alive THEN activity END,
+      'name', name, 'library', library_name, 'node', node_name, 'state', state,
+      'activity', CASE WHEN NOT is_alive THEN NULL
+                       WHEN (report->'sequence_number')::bigint > sequence_number THEN report->>'activity'
+                       ELSE activity END,
       'tape', (SELECT name FROM tapes WHERE tape_id = coalesce(mount.tape_id, CASE WHEN drive.is_alive THEN drive.loaded_tape_id END)),
       'mount_id', mount.mount_id, 'mount_kind', mount.kind)
     FROM (SELECT *, (SELECT name FROM libraries WHERE library_id = drive_states.library_id) library_name FROM drive_states) drive
-         LEFT JOIN LATERAL (SELECT * FROM mounts WHERE drive_id = drive.drive_id OFFSET 0) mount ON true
+         LEFT JOIN LATERAL (SELECT * FROM mounts WHERE drive_id = drive.drive_id OFFSET 0) mount ON true,
+         jsonb_extract_path(reports, drive.drive_id::text) report
     ORDER BY library_name, node_name, drive.drive_id));
 END $$;
 

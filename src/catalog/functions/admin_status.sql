@@ -15,19 +15,14 @@ FROM tapes;
 CREATE FUNCTION get_age(at_s float8) RETURNS float8 LANGUAGE sql STABLE
 RETURN CASE WHEN at_s > get_time() THEN 0 ELSE get_time() - at_s END;
 
-CREATE FUNCTION get_buffer_status() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION get_buffer_status(reported_totals jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   oldest_at_s float8 := least(
     (SELECT min(get_oldest_archive_time(pool_id, false)) FROM pools),
     (SELECT min(created_at_s + 0) FROM archive_jobs WHERE mount_id IS NOT NULL AND NOT is_repack),
     (SELECT min(created_at_s + 0) FROM archive_jobs WHERE retry_at_s IS NOT NULL AND NOT is_repack));
 BEGIN
-  RETURN (SELECT jsonb_build_object(
-            'capacity_bytes', sum((report#>'{buffer,capacity_bytes}')::bigint), 'used_bytes', sum((report#>'{buffer,used_bytes}')::bigint),
-            'unevictable_bytes', sum((report#>'{buffer,ingest_bytes}')::bigint + (report#>'{buffer,recall_bytes}')::bigint
-                                     + (report#>'{buffer,repack_bytes}')::bigint),
-            'ingest_available_bytes', sum((report#>'{buffer,ingest_available_bytes}')::bigint) FILTER (WHERE NOT is_draining))
-          FROM node_reports WHERE role = 'buffer' AND is_alive)
+  RETURN coalesce(reported_totals, '{}')
       || (SELECT jsonb_build_object(
             'unarchived_files', sum(job_count) FILTER (WHERE kind = 'unarchived'),
             'unarchived_bytes', sum(byte_count) FILTER (WHERE kind = 'unarchived'),
@@ -73,7 +68,8 @@ BEGIN
     UNION ALL SELECT 'cluster', message FROM name_alarms
     UNION ALL SELECT * FROM disk_alarms
     UNION ALL SELECT * FROM member_alarms
-    UNION ALL SELECT name, 'the node is down' FROM node_reports WHERE NOT (is_alive OR is_drained OR is_removed)
+    UNION ALL SELECT name, 'the node is down' FROM node_reports
+    WHERE NOT (is_alive OR is_removed OR (is_draining AND is_node_empty(node_id, report->'buffer')))
     UNION ALL SELECT 'cluster', format('%s of %s catalog members replicate; see `fta cluster status` on their machines',
                                        count(*) FILTER (WHERE is_streaming) + 1, count(*) + 1)
     FROM regexp_matches(current_setting('synchronous_standby_names'), '"([^"]+)"', 'g') standby,
@@ -83,12 +79,14 @@ BEGIN
     FROM scheduler_state WHERE get_time() - ticked_at_s > 10) alarm);
 END $$;
 
+-- request->'reports' has the sums of the nodes' reports.
 CREATE FUNCTION get_status(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  counters jsonb := sum_counters(ARRAY(SELECT unnest(ARRAY[past_counters, report->'counters']) FROM node_reports));
+  counters jsonb := request#>'{reports,counters}';
 BEGIN
   RETURN jsonb_build_object(
-    'now_s', get_time(), 'counters', counters, 'buffer', get_buffer_status(), 'tape', get_tape_status(counters),
+    'now_s', get_time(), 'counters', counters, 'buffer', get_buffer_status(request#>'{reports,buffer}'),
+    'tape', get_tape_status(counters),
     'alarms', get_alarms(),
     'backups', get_backup_status(),
     'queues', (

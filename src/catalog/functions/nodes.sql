@@ -1,4 +1,4 @@
--- See node_operations.h.
+-- See node_operations.h, and catalog_server/membership_operations.h.
 
 -- Creates what a new cluster starts with. Called with the migrations.
 CREATE FUNCTION initialize_cluster(new_cluster_id text, tape_copies int) RETURNS void LANGUAGE plpgsql AS $$
@@ -69,62 +69,101 @@ BEGIN
           WHERE process_token = request->>'process_token');
 END $$;
 
-CREATE FUNCTION send_heartbeat(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE
-  node nodes;
-  new_count bigint;
+-- The reports are checkpoints, up to 2 s old. The catalog server passes later ones to the functions that show them.
+CREATE VIEW node_reports AS
+SELECT nodes.*, stored.past_counters, stored.report
+FROM nodes, LATERAL (SELECT * FROM incarnations WHERE incarnation = nodes.incarnation OFFSET 0) stored;
+
+CREATE FUNCTION store_reports(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-  IF check_halt() IS NOT NULL THEN RETURN check_halt(); END IF;
-  SELECT * INTO node FROM nodes WHERE incarnation = (request->>'incarnation')::bigint;
-  IF NOT FOUND THEN RETURN make_fenced_error('incarnation'); END IF;
-  IF NOT node.is_alive THEN
-    UPDATE nodes SET is_alive = true WHERE incarnation = node.incarnation AND NOT is_removed;
-    IF NOT FOUND THEN RETURN make_fenced_error('incarnation'); END IF;
-    PERFORM start_repair(node.node_id);
-  END IF;
-  UPDATE incarnations SET heartbeat_count = heartbeat_count + 1, report = request->'report'
-  WHERE incarnation = node.incarnation RETURNING heartbeat_count INTO new_count;
-  RETURN jsonb_build_object('heartbeat_count', new_count);
+  UPDATE incarnations SET past_counters = stored.past_counters, report = stored.report
+  FROM jsonb_to_recordset(request->'reports') stored (incarnation bigint, past_counters jsonb, report jsonb)
+  WHERE incarnations.incarnation = stored.incarnation;
+  RETURN '{}';
 END $$;
 
 -- A report alone does not show that a node is drained: it lags, and is empty until the node has read its inventory.
-CREATE VIEW node_reports AS
-SELECT nodes.*, lease.heartbeat_count, lease.past_counters, lease.report,
-       is_draining AND coalesce((report#>'{buffer,used_bytes}')::bigint, 0) = 0
-       AND (SELECT replica_id FROM replicas WHERE node_id = nodes.node_id ORDER BY replica_id LIMIT 1) IS NULL is_drained
-FROM nodes, LATERAL (SELECT * FROM incarnations WHERE incarnation = nodes.incarnation OFFSET 0) lease;
+CREATE FUNCTION is_node_empty(id int, buffer_report jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN coalesce((buffer_report->>'used_bytes')::bigint, 0) = 0
+         AND (SELECT replica_id FROM replicas WHERE node_id = id ORDER BY replica_id LIMIT 1) IS NULL;
+END $$;
 
+-- request->'reports' has the buffer reports, by incarnation.
 CREATE FUNCTION list_nodes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE reports jsonb := request->'reports';
 BEGIN
   RETURN (SELECT jsonb_build_object('term', term, 'leader_incarnation', incarnation, 'nodes', (
-            SELECT jsonb_agg(to_jsonb(node) - '{past_counters, report}'::text[]
-                             || jsonb_build_object('buffer', CASE role WHEN 'buffer' THEN report->'buffer' END)
+            SELECT jsonb_agg(to_jsonb(nodes) || jsonb_build_object(
+                               'buffer', buffer, 'is_drained', is_draining AND is_node_empty(node_id, buffer))
                              ORDER BY node_id)
-            FROM node_reports node),
-          'repack_reserve_fraction', (SELECT report->'repack_reserve_fraction' FROM node_reports node
-                                      WHERE node.incarnation = leader.incarnation))
+            FROM nodes, jsonb_extract_path(reports, nodes.incarnation::text) buffer))
           FROM leader);
+END $$;
+
+CREATE FUNCTION load_membership(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  node_list_lock_class CONSTANT int := 20;
+  after_version bigint := request->>'after_version';
+  last_version bigint;
+  node_ids int[];
+BEGIN
+  PERFORM pg_advisory_xact_lock(node_list_lock_class, 0);  -- A call that timed out can still be running.
+  last_version := greatest((SELECT max(list_version) FROM node_versions), after_version);
+  WITH changes AS (DELETE FROM changed_nodes RETURNING node_id)
+  INSERT INTO node_versions SELECT DISTINCT node_id, last_version + 1 FROM changes
+  ON CONFLICT (node_id) DO UPDATE SET list_version = excluded.list_version;
+  last_version := last_version + FOUND::int;
+  node_ids := CASE after_version WHEN 0 THEN ARRAY(SELECT node_id FROM nodes)
+                                 ELSE ARRAY(SELECT node_id FROM node_versions WHERE list_version > after_version) END;
+  RETURN jsonb_build_object(
+    'list_version', last_version, 'halt_reason', (SELECT halt_reason FROM cluster),
+    'term', (SELECT term FROM leader), 'leader_incarnation', (SELECT incarnation FROM leader),
+    'rows', ARRAY(
+      SELECT jsonb_build_object(
+        'list_version', coalesce((SELECT list_version FROM node_versions WHERE node_id = nodes.node_id), 1),
+        'node', nodes,
+        'stored', (SELECT jsonb_build_object('past_counters', past_counters, 'report', report)
+                   FROM incarnations WHERE incarnation = nodes.incarnation))
+      FROM nodes WHERE node_id = ANY (node_ids)),
+    'node_ids_with_orders',
+    ARRAY(SELECT node_id FROM mounts WHERE should_stop OR NOT has_begun)
+    || ARRAY(WITH RECURSIVE recipients (id) AS (
+               SELECT min(node_id) FROM replica_notices
+               UNION ALL
+               SELECT (SELECT min(node_id) FROM replica_notices WHERE node_id > id) FROM recipients WHERE id > 0)
+             SELECT id FROM recipients WHERE id > 0));
 END $$;
 
 CREATE FUNCTION expire_node(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
+  cartridge_delay_s CONSTANT float8 := 4;
   node nodes;
   tape_ids int[];
 BEGIN
-  IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
-  SELECT * INTO node FROM nodes WHERE node_id = (request->>'node_id')::int FOR UPDATE;
-  IF node.is_alive AND (SELECT heartbeat_count FROM incarnations WHERE incarnation = node.incarnation)
-                       = (request->>'heartbeat_count')::bigint THEN
-    UPDATE nodes SET is_alive = false WHERE node_id = node.node_id;
-    -- A server that is only paused keeps its cartridges, and a load would wait for them. Other tapes get the work first.
-    tape_ids := ARRAY(SELECT tape_id FROM mounts WHERE node_id = node.node_id
-                      AND (has_begun OR (SELECT activity = 'mount' FROM drives WHERE drive_id = mounts.drive_id)))
-                || ARRAY(SELECT loaded_tape_id FROM drives WHERE node_id = node.node_id);
-    PERFORM lock_tapes(tape_ids || ARRAY(SELECT tape_id FROM mounts WHERE node_id = node.node_id ORDER BY mount_id FOR UPDATE));
-    UPDATE tapes SET retry_at_s = greatest(retry_at_s, get_time() + 4), failed_at_s = get_time() WHERE tape_id = ANY (tape_ids);
-    PERFORM revoke_node_work(node);
-    PERFORM start_repair(node.node_id);
-  END IF;
+  SELECT * INTO node FROM nodes WHERE has_key(incarnation, (request->>'incarnation')::bigint) AND is_alive FOR UPDATE;
+  IF NOT FOUND THEN RETURN '{}'; END IF;
+  UPDATE nodes SET is_alive = false WHERE node_id = node.node_id;
+  -- A server that is only paused keeps its cartridges, and a load would wait for them. Other tapes get the work first.
+  tape_ids := ARRAY(SELECT tape_id FROM mounts WHERE node_id = node.node_id
+                    AND (has_begun OR (SELECT activity = 'mount' FROM drives WHERE drive_id = mounts.drive_id)))
+              || ARRAY(SELECT loaded_tape_id FROM drives WHERE node_id = node.node_id);
+  PERFORM lock_tapes(tape_ids
+                     || ARRAY(SELECT tape_id FROM mounts WHERE node_id = node.node_id ORDER BY mount_id FOR UPDATE));
+  UPDATE tapes SET retry_at_s = greatest(retry_at_s, get_time() + cartridge_delay_s), failed_at_s = get_time()
+  WHERE tape_id = ANY (tape_ids);
+  PERFORM revoke_node_work(node);
+  PERFORM start_repair(node.node_id);
+  RETURN '{}';
+END $$;
+
+CREATE FUNCTION revive_node(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE id int;
+BEGIN
+  UPDATE nodes SET is_alive = true
+  WHERE has_key(incarnation, (request->>'incarnation')::bigint) AND NOT (is_alive OR is_removed)
+  RETURNING node_id INTO id;
+  IF FOUND THEN PERFORM start_repair(id); END IF;
   RETURN '{}';
 END $$;
 

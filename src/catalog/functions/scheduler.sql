@@ -51,7 +51,7 @@ DECLARE
   new_tick bigint;
   summaries queue_summaries[];
   tape_ids int[];
-  live_node_ids int[] := ARRAY(SELECT node_id FROM nodes WHERE is_alive);
+  purge_lag_s float8 := get_purge_lag();
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term')::json; END IF;
   SELECT * INTO state FROM scheduler_state FOR UPDATE;
@@ -67,9 +67,10 @@ BEGIN
   END IF;
   UPDATE scheduler_state
   SET tick = new_tick, ticked_at_s = get_time(), uptime_s = uptime_s + least(greatest(get_time() - ticked_at_s, 0), 1),
-      pin_limit_bytes = (SELECT nullif(sum((report#>'{buffer,recall_limit_bytes}')::bigint), 0) FROM node_reports WHERE is_alive);
+      pin_limit_bytes = nullif((request->>'pin_limit_bytes')::bigint, 0);
+  PERFORM wake_postponed_tasks(purge_lag_s);
   RETURN json_build_object(
-    'tick', new_tick, 'is_snapshot', is_snapshot, 'now_s', get_time(), 'purge_lag_s', get_purge_lag(),
+    'tick', new_tick, 'is_snapshot', is_snapshot, 'now_s', get_time(), 'purge_lag_s', purge_lag_s,
     'queues', ARRAY(SELECT queue FROM (
       SELECT kind, key, user_name "user", job_count, byte_count, max_file_bytes, min_position, max_position, min_request_file_count,
              min_file_bytes,
@@ -80,10 +81,12 @@ BEGIN
     'over_budget_users', state.over_budget_users,
     'pools', ARRAY(SELECT pools FROM pools),
     'drives', ARRAY(SELECT drive FROM (
-      SELECT drive_id, library_id, activity, head_position, is_up AND NOT is_faulty AND node_id = ANY (live_node_ids) is_usable,
-             CASE WHEN node_id = ANY (live_node_ids) THEN loaded_tape_id END loaded_tape_id,
+      SELECT drive_id, library_id, sequence_number, activity, head_position,
+             is_up AND NOT is_faulty AND is_alive is_usable,
+             CASE WHEN is_alive THEN loaded_tape_id END loaded_tape_id,
              (SELECT mounts FROM mounts WHERE drive_id = drives.drive_id) mount
-      FROM drives ORDER BY drive_id) drive));
+      FROM drives, LATERAL (SELECT node_id NOT IN (SELECT node_id FROM nodes WHERE NOT is_alive) is_alive) node
+      ORDER BY drive_id) drive));
 END $$;
 
 -- Skips the decision rather than wait for a lock, so that no writer can delay the leader.

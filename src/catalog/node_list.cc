@@ -1,0 +1,48 @@
+#include "catalog/node_list.h"
+
+#include <algorithm>
+
+namespace fta::catalog {
+namespace {
+
+// Returns the node, or the position at which it belongs.
+auto find_position(auto& nodes, NodeId node_id) {
+  return std::ranges::lower_bound(nodes, node_id, {}, &NodeInfo::node_id);
+}
+
+}  // namespace
+
+const NodeInfo* find_node(const NodeList& list, NodeId node_id) {
+  const auto position = find_position(list.nodes, node_id);
+  return position == list.nodes.end() || position->node_id != node_id ? nullptr : &*position;
+}
+
+void apply_node_changes(NodeList& list, NodeChanges changes) {
+  for (NodeInfo& node : changes.nodes) {
+    const auto position = find_position(list.nodes, node.node_id);
+    if (find_node(list, node.node_id) == nullptr) {
+      list.nodes.insert(position, std::move(node));
+    } else {
+      node.buffer = position->buffer;
+      *position = std::move(node);
+    }
+  }
+  for (const PackedBufferReport& packed : changes.reports.buffers) {
+    if (packed.empty() || find_node(list, NodeId{packed.front()}) == nullptr) continue;
+    auto value = packed.begin() + 1;
+    visit_fields(find_position(list.nodes, NodeId{packed.front()})->buffer, [&](const char*, int64_t& field) {
+      if (value != packed.end()) field = *value++;
+    });
+  }
+  for (const DriveStatus& drive : changes.reports.drives) list.drives[drive.drive_id] = drive;
+  list.leader = changes.reports.leader;
+  list.cursor = std::move(changes.reports.cursor);
+}
+
+PackedBufferReport pack_buffer_report(NodeId node_id, const BufferReport& report) {
+  PackedBufferReport packed = {node_id.value};
+  visit_fields(report, [&](const char*, int64_t field) { packed.push_back(field); });
+  return packed;
+}
+
+}  // namespace fta::catalog

@@ -1,0 +1,31 @@
+// A node's copy of the node list, and the changes that keep it current.
+#pragma once
+
+#include "catalog/liveness_operations.h"
+
+namespace fta::catalog {
+
+// A hint for placement, routing and scheduling, never for safety. What it holds depends on the role of its node:
+//
+//            nodes          NodeInfo::buffer           drives
+// scheduler  all            all fields                 all
+// buffer     all            kPlacementFieldCount       none
+// others     buffer nodes   kPlacementFieldCount       none
+//
+// NodeInfo::is_drained is not set.
+struct NodeList {
+  std::vector<NodeInfo> nodes;  // Ordered by node_id.
+  std::map<DriveId, DriveStatus> drives;
+  LeaderInfo leader;
+  NodeListCursor cursor;
+};
+
+// Returns null if `list` lacks the node.
+const NodeInfo* find_node(const NodeList& list, NodeId node_id);
+
+// Precondition: `changes` is the answer for list.cursor.
+void apply_node_changes(NodeList& list, NodeChanges changes);
+
+PackedBufferReport pack_buffer_report(NodeId node_id, const BufferReport& report);
+
+}  // namespace fta::catalog
