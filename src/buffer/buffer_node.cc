@@ -5,6 +5,8 @@
 
 #include <numeric>
 
+#include "buffer/health_monitor.h"
+#include "buffer/hot_files.h"
 #include "buffer/inventory.h"
 #include "buffer/repairer.h"
 #include "buffer/replica_routes.h"
@@ -37,7 +39,9 @@ struct BufferNode::Parts {
       : context(node_context),
         local(context.node.data_directory, context.config.cluster_id, context.config.settings,
               std::bind_front(&Parts::publish_replica, this)),
-        client(context, &local) {}
+        client(context, &local),
+        health(context, local, client.get_router().get_prober()),
+        hot_files(local, client) {}
 
   ~Parts() { context.membership.set_reporter(nullptr); }
 
@@ -52,6 +56,7 @@ struct BufferNode::Parts {
   void fill_report(catalog::NodeReport& report) {
     local.table.set_repack_reserve(context.membership.get_nodes()->leader.repack_reserve_fraction);
     report.buffer = local.table.get_report();
+    health.fill_report(report);
     if (const Status status = local.get_disk_status(); !status) {
       report.buffer.ingest_available_bytes = 0;
       report.buffer.recall_available_bytes = 0;
@@ -95,7 +100,12 @@ struct BufferNode::Parts {
     context.add_route("PUT", kReplicaPath, auth::Permission::internal,
                       [this, io_timeout_s](http::Exchange& exchange, const auth::Principal&) {
                         exchange.set_io_timeout(io_timeout_s);
-                        return receive_replica(local, exchange);
+                        return receive_replica(local, assemblers, exchange);
+                      });
+    context.add_route("PUT", kReplicaHoldPath, auth::Permission::internal,
+                      [this, io_timeout_s](http::Exchange& exchange, const auth::Principal&) {
+                        exchange.set_io_timeout(io_timeout_s);
+                        return hold_replica(local, exchange);
                       });
     context.add_route(
         "GET", kReplicaPath, auth::Permission::internal,
@@ -112,7 +122,10 @@ struct BufferNode::Parts {
                                                               .Register(context.metrics);
   std::map<std::string, prometheus::Gauge*> gauges;  // Of the heartbeat thread.
   LocalReplicas local;
+  StripeAssemblers assemblers;
   ReplicaClient client;
+  HealthMonitor health;
+  HotFiles hot_files;
   std::optional<StateFollower> follower;
   std::optional<Repairer> repairer;
 };
@@ -136,6 +149,13 @@ Result<std::unique_ptr<Upload>> BufferNode::open_upload(std::optional<int64_t> s
   return parts_->client.open_upload(size);
 }
 
-ReplicaClient& BufferNode::get_replica_client() { return parts_->client; }
+NodeId BufferNode::route_read(const catalog::Entry& entry, int64_t byte_count, bool may_redirect) {
+  return parts_->hot_files.route_read(entry, byte_count, may_redirect);
+}
+
+Result<std::unique_ptr<ReplicaReader>> BufferNode::open_reader(const catalog::Entry& entry, int64_t offset,
+                                                               int64_t length) {
+  return parts_->hot_files.open_reader(entry, offset, length);
+}
 
 }  // namespace fta::buffer

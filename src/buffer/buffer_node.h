@@ -21,7 +21,9 @@ class BufferNode {
   // unavailable (the catalog has not answered in catalog_wait_s).
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
 
-  ReplicaClient& get_replica_client();
+  // See HotFiles.
+  NodeId route_read(const catalog::Entry& entry, int64_t byte_count, bool may_redirect);
+  Result<std::unique_ptr<ReplicaReader>> open_reader(const catalog::Entry& entry, int64_t offset, int64_t length);
 
  private:
   struct Parts;

@@ -54,7 +54,7 @@ void FailoverReader::record_failure(const Error& error) {
   if (!error_.is_retryable()) error_.code = ErrorCode::unavailable;
   source_.reset();
   ++replica_index_;
-  ++failure_count_;
+  failure_count_ = error.code == ErrorCode::cancelled ? 0 : failure_count_ + 1;
 }
 
 }  // namespace fta::buffer

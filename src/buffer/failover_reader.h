@@ -9,7 +9,7 @@
 namespace fta::buffer {
 
 // Fails once every replica has failed at the same offset. A replica that has made progress gets another attempt, since
-// its node closes a connection that a slow consumer leaves idle.
+// its node closes a connection that a slow consumer leaves idle. An abandoned stream (see AbandonCheck) is no failure.
 class FailoverReader final : public ReplicaReader {
  public:
   using Opener = std::function<Result<std::unique_ptr<ReplicaReader>>(NodeId, const ReadRequest&)>;

@@ -20,6 +20,23 @@ SpaceLedger make_ledger(const Settings& settings) {
            get_floor_bytes(settings.repack_floor_fraction)}};
 }
 
+// Polls an AbandonCheck between the disk operations of a stream, which cannot be interrupted.
+class AbandonPoller {
+ public:
+  explicit AbandonPoller(AbandonCheck should_abandon) : should_abandon_(std::move(should_abandon)) {}
+
+  Status add_bytes(int64_t byte_count) {
+    unpolled_bytes_ += byte_count;
+    if (unpolled_bytes_ < kDirectBufferBytes || !should_abandon_) return {};
+    unpolled_bytes_ = 0;
+    return should_abandon_() ? make_error(ErrorCode::cancelled, "this buffer node is slow") : Status();
+  }
+
+ private:
+  const AbandonCheck should_abandon_;
+  int64_t unpolled_bytes_ = 0;
+};
+
 }  // namespace
 
 // Before it refuses, applies the notices that the catalog already holds: they can make replicas evictable.
@@ -37,8 +54,11 @@ Status LocalReplicas::reserve_with_current_states(Reserve reserve) {
 
 class LocalReplicas::Sink final : public ReplicaSink {
  public:
-  Sink(LocalReplicas& local, const SinkRequest& request)
-      : local_(local), request_(request), file_(new ReplicaFileWriter(local.store.create_file(request.key))) {}
+  Sink(LocalReplicas& local, const SinkRequest& request, const AbandonCheck& should_abandon)
+      : local_(local),
+        request_(request),
+        abandon_poller_(should_abandon),
+        file_(new ReplicaFileWriter(local.store.create_file(request.key))) {}
 
   ~Sink() override {
     file_.reset();
@@ -48,17 +68,20 @@ class LocalReplicas::Sink final : public ReplicaSink {
   Status write(std::string_view data) override {
     const int64_t size = file_->get_record().size + std::ssize(data);
     if (size > request_.size.value_or(size)) return reject_size(size);
+    FTA_TRY(abandon_poller_.add_bytes(std::ssize(data)));
     FTA_TRY(local_.reserve_with_current_states([&] { return local_.table.extend_reservation(get_id(), size); }));
     FTA_TRY(local_.table.allocate_bytes(get_id(), std::ssize(data), local_.catalog_wait_s_));
     local_.counters.buffer_written_bytes += std::ssize(data);
-    return local_.record_disk_status(file_->write(data));
+    const auto write_file = [&] { return file_->write(data); };
+    return local_.record_disk_status(request_.is_bulk() ? local_.disk_waits.measure_operation(write_file)
+                                                        : write_file());
   }
 
   Result<FileRecord> finish() override {
     const int64_t size = file_->get_record().size;
     if (size == 0 || size != request_.size.value_or(size)) return reject_size(size);
     FTA_FAULT_POINT(request_.adler32 ? "recall.before_replica_sync" : "write.before_replica_sync");
-    FTA_TRY(local_.record_disk_status(file_->finish()));
+    FTA_TRY(local_.record_disk_status(local_.syncs.measure_operation([&] { return file_->finish(); })));
     const Status status = local_.record_disk_status(local_.store.sync_name(get_id())).and_then([&] {
       FTA_FAULT_POINT(request_.adler32 ? "recall.after_replica_sync" : "write.after_replica_sync");
       return check_checksum();
@@ -93,6 +116,7 @@ class LocalReplicas::Sink final : public ReplicaSink {
 
   LocalReplicas& local_;
   const SinkRequest request_;
+  AbandonPoller abandon_poller_;
   std::unique_ptr<ReplicaFileWriter> file_;
   bool is_complete_ = false;
 };
@@ -100,7 +124,8 @@ class LocalReplicas::Sink final : public ReplicaSink {
 // Owns a reference.
 class LocalReplicas::Reader final : public ReplicaReader {
  public:
-  Reader(LocalReplicas& local, const ReadRequest& request) : local_(local), request_(request) {}
+  Reader(LocalReplicas& local, const ReadRequest& request, const AbandonCheck& should_abandon)
+      : local_(local), request_(request), abandon_poller_(should_abandon) {}
 
   ~Reader() override {
     file_.reset();
@@ -114,8 +139,11 @@ class LocalReplicas::Reader final : public ReplicaReader {
   }
 
   Result<std::string_view> read() override {
-    const std::string_view part = FTA_TRY(file_->read().or_else([&](const Error&) { request_verification(); }));
+    const auto read_file = [&] { return file_->read().or_else([&](const Error&) { request_verification(); }); };
+    const std::string_view part =
+        FTA_TRY(request_.length >= kMinBulkBytes ? local_.disk_waits.measure_operation(read_file) : read_file());
     local_.counters.buffer_read_bytes += std::ssize(part);
+    FTA_TRY(abandon_poller_.add_bytes(std::ssize(part)));
     return part;
   }
 
@@ -126,6 +154,7 @@ class LocalReplicas::Reader final : public ReplicaReader {
 
   LocalReplicas& local_;
   const ReadRequest request_;
+  AbandonPoller abandon_poller_;
   std::optional<ReplicaFileReader> file_;
 };
 
@@ -136,19 +165,30 @@ LocalReplicas::LocalReplicas(const std::filesystem::path& data_directory, const 
       catalog_wait_s_(settings.catalog_wait_s),
       publisher_(std::move(publisher)) {}
 
-Result<std::unique_ptr<ReplicaSink>> LocalReplicas::open_sink(const SinkRequest& request) {
+Result<std::unique_ptr<ReplicaSink>> LocalReplicas::open_sink(const SinkRequest& request,
+                                                              const AbandonCheck& should_abandon) {
   const int64_t size = request.size.value_or(1);
   if (size <= 0 || request.key.replica_id.value <= 0 || request.key.file_id.value <= 0) {
     return make_error(ErrorCode::invalid_argument, "size, replica_id and file_id of a replica must be positive");
   }
   FTA_TRY(get_disk_status());
   FTA_TRY(reserve_with_current_states([&] { return table.reserve_replica(request.key, request.space_class, size); }));
-  return std::make_unique<Sink>(*this, request);
+  return std::make_unique<Sink>(*this, request, should_abandon);
 }
 
-Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_reader(const ReadRequest& request) {
+// Through the page cache, because the readers of a hot file all follow the writer closely.
+Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_partial_reader(const ReadRequest& request) const {
+  ReplicaFileReader file = FTA_TRY(store.open_partial_file({request.replica_id, request.file.file_id}));
+  const int64_t offset = std::min(request.offset, file.get_record().size);
+  FTA_TRY(file.set_range(offset, std::min(request.length, file.get_record().size - offset), /*is_reused=*/true));
+  return std::make_unique<ReplicaFileReader>(std::move(file));
+}
+
+Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_reader(const ReadRequest& request,
+                                                                  const AbandonCheck& should_abandon) {
+  if (request.is_partial) return open_partial_reader(request);
   const ReplicaKey key = FTA_TRY(table.acquire_reference(request.replica_id, catalog_wait_s_));
-  auto reader = std::make_unique<Reader>(*this, request);
+  auto reader = std::make_unique<Reader>(*this, request, should_abandon);
   if (key.file_id != request.file.file_id) {
     return make_error(ErrorCode::invalid_argument, "replica {} is not of file {}", key.replica_id,
                       request.file.file_id);
@@ -204,8 +244,12 @@ Status LocalReplicas::record_disk_status(Status status) {
   return disk_status_ = status;
 }
 
+bool LocalReplicas::sync_test_write() {
+  return record_disk_status(syncs.measure_operation([&] { return store.probe_disk(); })).has_value();
+}
+
 void LocalReplicas::probe_disk() {
-  if (get_disk_status() || !record_disk_status(store.probe_disk())) return;
+  if (get_disk_status() || !sync_test_write()) return;
   spdlog::info("the disk accepts writes again");
   const std::lock_guard lock(mutex_);
   disk_status_ = {};

@@ -8,6 +8,7 @@
 #include "buffer/replica_sink.h"
 #include "buffer/replica_store.h"
 #include "buffer/replica_table.h"
+#include "buffer/wait_meter.h"
 #include "common/config.h"
 
 namespace fta::buffer {
@@ -19,10 +20,11 @@ struct BufferCounters {
   std::atomic<int64_t> refused_reservation_count = 0;
   std::atomic<int64_t> evicted_replica_count = 0;
   std::atomic<int64_t> copied_replica_count = 0;
+  std::atomic<int64_t> hot_replica_count = 0;
   std::atomic<int64_t> lost_replica_count = 0;
   std::atomic<int64_t> scrubbed_bytes = 0;
   FTA_FIELDS(BufferCounters, buffer_written_bytes, buffer_read_bytes, refused_reservation_count, evicted_replica_count,
-             copied_replica_count, lost_replica_count, scrubbed_bytes)
+             copied_replica_count, hot_replica_count, lost_replica_count, scrubbed_bytes)
 };
 
 // Thread-safe. Must outlive its sinks and readers.
@@ -35,10 +37,11 @@ class LocalReplicas {
                 Publisher publisher);
 
   // Reserves the space. Errors: buffer_full, too_large, and io_error while the disk is failing.
-  Result<std::unique_ptr<ReplicaSink>> open_sink(const SinkRequest& request);
+  Result<std::unique_ptr<ReplicaSink>> open_sink(const SinkRequest& request, const AbandonCheck& should_abandon = {});
 
   // A replica that fails a read becomes a suspect. Errors: not_on_disk, corrupt, io_error, timeout.
-  Result<std::unique_ptr<ReplicaReader>> open_reader(const ReadRequest& request);
+  Result<std::unique_ptr<ReplicaReader>> open_reader(const ReadRequest& request,
+                                                     const AbandonCheck& should_abandon = {});
 
   // Opens a replica without a reference, and checks its footer against `file`.
   Result<ReplicaFileReader> open_file(ReplicaId replica_id, const FileRecord& file) const;
@@ -50,11 +53,15 @@ class LocalReplicas {
   // The error of a failed write refuses new reservations until probe_disk succeeds.
   Status get_disk_status() const;
   void probe_disk();
+  // Adds one test write to `syncs`. Returns false if it fails.
+  bool sync_test_write();
 
   ReplicaStore store;
   ReplicaTable table;
   PollTrigger poll_trigger;
   BufferCounters counters;
+  WaitMeter disk_waits;  // Of the reads and writes of large transfers.
+  WaitMeter syncs;
 
  private:
   class Sink;
@@ -62,6 +69,7 @@ class LocalReplicas {
 
   template <class Reserve>
   Status reserve_with_current_states(Reserve reserve);
+  Result<std::unique_ptr<ReplicaReader>> open_partial_reader(const ReadRequest& request) const;
   Status record_disk_status(Status status);
   // Returns true if the replica is read often enough to belong in the page cache.
   bool count_read(const ReadRequest& request);

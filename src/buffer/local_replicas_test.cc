@@ -8,6 +8,7 @@
 #include <random>
 
 #include "buffer/failover_reader.h"
+#include "buffer/following_reader.h"
 #include "buffer/peers.h"
 #include "buffer/replica_routes.h"
 #include "common/random.h"
@@ -178,23 +179,40 @@ TEST_F(LocalReplicasTest, ReportsNotOnDiskOnlyIfNoReplicaExists) {
   EXPECT_EQ(read_with_failover(make_record("content")).error().code, ErrorCode::corrupt);
 }
 
+TEST_F(LocalReplicasTest, FollowsAReplicaThatIsBeingWritten) {
+  const std::string content = make_content(2 * kDirectBufferBytes + 100'000);
+  const auto sink = *local.open_sink({.key = {ReplicaId{1}, kFileId}});
+  ASSERT_TRUE(sink->write(content));
+  std::promise<Result<FileRecord>> outcome;
+  FollowingReader reader({ReplicaId{1}, {kFileId}, 5, kCapacity}, outcome.get_future(),
+                         [&](const ReadRequest& range) { return local.open_reader(range); });
+  const std::string first_part(reader.read().value());
+  EXPECT_FALSE(first_part.empty());
+  outcome.set_value(sink->finish());
+  EXPECT_TRUE(first_part + read_content(reader).value() == content.substr(5));
+}
+
 class PeersTest : public LocalReplicasTest {
  protected:
   Status handle_request(http::Exchange& exchange) {
     while (is_paused && sleep_for(0.01, exchange.get_stop_token())) {
     }
+    if (exchange.get_request().path == kReplicaHoldPath) return hold_replica(local, exchange);
     if (exchange.get_request().path != kReplicaPath) return exchange.send_response({});
-    return exchange.get_request().method == "PUT" ? receive_replica(local, exchange) : send_replica(local, exchange);
+    return exchange.get_request().method == "PUT" ? receive_replica(local, assemblers, exchange)
+                                                  : send_replica(local, exchange);
   }
 
   std::atomic<bool> is_paused = false;
+  StripeAssemblers assemblers;
   const std::unique_ptr<http::Server> server =
       *http::Server::start({}, std::bind_front(&PeersTest::handle_request, this));
   const NodeId node_id{1};
   const std::string url = fmt::format("http://127.0.0.1:{}", server->get_port());
   const http::Client client;
   std::atomic<bool> is_member = true;
-  Peers peers{client, {}, 1, [this](const std::string&) { return is_member.load(); }};
+  Prober prober{client, {1, [this](const std::string&) { return is_member.load(); }}};
+  Peers peers{client, prober};
 };
 
 TEST_F(PeersTest, StoresAndReadsAReplicaOfUnknownSize) {
@@ -206,29 +224,65 @@ TEST_F(PeersTest, StoresAndReadsAReplicaOfUnknownSize) {
   EXPECT_EQ(*read_content(*reader), content.substr(5, 700'000));
 }
 
+TEST_F(PeersTest, StoresAStripedReplicaOfAnySize) {
+  int64_t id = 0;
+  for (const int64_t size : {int64_t{1}, kStripeBytes, 3 * kStripeBytes, 3 * kStripeBytes + 1, 8 * kStripeBytes - 1}) {
+    const std::string content = make_content(size);
+    const auto sink =
+        peers.open_sink(node_id, url, {.key = {ReplicaId{++id}, kFileId}, .size = size, .stream_count = 3}).value();
+    for (int64_t offset = 0; offset < size; offset += 100'000)
+      ASSERT_TRUE(sink->write(content.substr(offset, 100'000)));
+    ASSERT_TRUE(sink->finish());
+    EXPECT_TRUE(read_replica(id, content) == content);
+  }
+}
+
+TEST_F(PeersTest, AnAbandonedStripedSinkReleasesItsReservation) {
+  std::atomic<bool> should_abandon = false;
+  const auto sink = peers
+                        .open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}, .size = kCapacity, .stream_count = 3},
+                                   [&] { return should_abandon.load(); })
+                        .value();
+  ASSERT_TRUE(sink->write(make_content(1'000'000)));
+  should_abandon = true;
+  EXPECT_TRUE(http::wait_until([&] { return local.table.get_report().ingest_bytes == 0; }));
+  EXPECT_TRUE(prober.is_reachable(url));
+  EXPECT_EQ(sink->write("x").error().code, ErrorCode::cancelled);
+}
+
+TEST_F(PeersTest, AHoldPreventsEviction) {
+  ASSERT_TRUE(store_replica(1, "content"));
+  local.table.set_state(ReplicaId{1}, ReplicaState::eviction_requested);
+  ReplicaHold hold = peers.hold_replica(node_id, url, {ReplicaId{1}, make_record("content")}).value();
+  ASSERT_TRUE(hold());
+  EXPECT_TRUE(local.table.claim_evictions(0, 1).empty());
+  hold = nullptr;
+  EXPECT_TRUE(http::wait_until([&] { return local.table.find(ReplicaId{1})->reference_count == 0; }));
+}
+
 TEST_F(PeersTest, PassesOnTheNodesRefusal) {
   const auto sink = *peers.open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}, .size = kCapacity});
   EXPECT_EQ(peers.open_sink(node_id, url, {.key = {ReplicaId{2}, kFileId}, .size = 1}).error().code,
             ErrorCode::buffer_full);
   EXPECT_EQ(peers.open_reader(node_id, url, {ReplicaId{1}, {kFileId}}).error().code, ErrorCode::not_on_disk);
-  EXPECT_TRUE(peers.is_reachable(url));
+  EXPECT_TRUE(prober.is_reachable(url));
 }
 
 TEST_F(PeersTest, AvoidsAnUnresponsiveNodeUntilItAnswers) {
   is_paused = true;
   EXPECT_EQ(peers.open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}}).error().code, ErrorCode::unavailable);
-  EXPECT_FALSE(peers.is_reachable(url));
+  EXPECT_FALSE(prober.is_reachable(url));
   is_paused = false;
-  for (int attempt = 0; attempt < 3000 && !peers.is_reachable(url); ++attempt) sleep_for(0.01);
-  EXPECT_TRUE(peers.is_reachable(url));
+  for (int attempt = 0; attempt < 3000 && !prober.is_reachable(url); ++attempt) sleep_for(0.01);
+  EXPECT_TRUE(prober.is_reachable(url));
 }
 
 TEST_F(PeersTest, ForgetsAnUnresponsiveNodeThatWasRemoved) {
   is_paused = true;
   EXPECT_FALSE(peers.open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}}));
-  EXPECT_FALSE(peers.is_reachable(url));
+  EXPECT_FALSE(prober.is_reachable(url));
   is_member = false;
-  EXPECT_TRUE(http::wait_until([&] { return peers.is_reachable(url); }));
+  EXPECT_TRUE(http::wait_until([&] { return prober.is_reachable(url); }));
   is_paused = false;
 }
 

@@ -19,6 +19,10 @@ int64_t get_available_bytes(const NodeInfo& node, SpaceClass space_class) {
 // The constant damps the noise of small counts.
 double get_load(const NodeInfo& node) { return 4.0 + node.buffer.active_stream_count; }
 
+bool is_excluded(const NodeInfo& node, const PlacementRequest& request) {
+  return request.excluded_domains.contains(node.failure_domain) || request.excluded_node_ids.contains(node.node_id);
+}
+
 // Nodes that are down count too. One that has not reported yet has an unknown capacity.
 Status check_capacity(std::span<const NodeInfo> nodes, const PlacementRequest& request) {
   std::set<std::string> domains;
@@ -55,7 +59,7 @@ std::vector<const NodeInfo*> rank_nodes(std::span<const NodeInfo> nodes, const P
         is_local ? request.local_available_bytes : get_available_bytes(node, request.space_class);
     const bool is_colocated = is_local || request.colocated_node_names.contains(node.name);
     const bool is_preferred = is_colocated && available_bytes >= max_available_bytes / 2;
-    const int tier = available_bytes < request.size ? 2 : is_preferred ? 0 : 1;
+    const int tier = available_bytes < request.size ? 3 : is_node_slow(node, is_colocated) ? 2 : is_preferred ? 0 : 1;
     const double weight = (1.0 + available_bytes) / get_load(node);
     candidates.emplace_back(tier, std::exponential_distribution(weight)(random), &node);
   }
@@ -64,6 +68,14 @@ std::vector<const NodeInfo*> rank_nodes(std::span<const NodeInfo> nodes, const P
   ranking.reserve(candidates.size());
   for (const auto& candidate : candidates) ranking.push_back(std::get<2>(candidate));
   return ranking;
+}
+
+bool has_fast_node(std::span<const NodeInfo> nodes, const PlacementRequest& request) {
+  return std::ranges::any_of(nodes, [&](const NodeInfo& node) {
+    return accepts_replicas(node) && !is_excluded(node, request) &&
+           !is_node_slow(node, request.colocated_node_names.contains(node.name)) &&
+           get_available_bytes(node, request.space_class) >= request.size;
+  });
 }
 
 std::vector<NodeId> draw_peers(std::span<const NodeInfo> nodes, const std::string& excluded_domain, size_t count,
@@ -90,7 +102,7 @@ Status place_replicas(std::span<const NodeInfo> nodes, PlacementRequest request,
   std::string space_cause;
   std::string other_cause = "no other buffer node is ready";
   for (const NodeInfo* node : rank_nodes(nodes, request, random)) {
-    if (request.excluded_domains.contains(node->failure_domain)) continue;
+    if (is_excluded(*node, request)) continue;
     const Status status = reserve(*node);
     if (status) {
       if (++placed_count == request.replica_count) return {};

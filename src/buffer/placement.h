@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "buffer/slowness.h"
 #include "catalog/node_operations.h"
 
 namespace fta::buffer {
@@ -18,6 +19,7 @@ struct PlacementRequest {
   NodeId local_node_id;
   int64_t local_available_bytes = 0;  // Current, unlike its report.
   std::set<std::string> excluded_domains;
+  std::set<NodeId> excluded_node_ids;
   std::set<std::string> colocated_node_names;  // On the caller's machine; preferred like the local node.
 };
 
@@ -25,10 +27,19 @@ inline bool accepts_replicas(const catalog::NodeInfo& node) {
   return node.role == Role::buffer && node.is_alive && node.is_ready && !node.is_draining;
 }
 
+// A slow network does not concern the processes on the node's own machine.
+inline bool is_node_slow(const catalog::NodeInfo& node, bool is_colocated) {
+  return static_cast<Slowness>(node.buffer.slowness) > (is_colocated ? Slowness::network : Slowness::none);
+}
+
 // Orders the nodes that accept replicas: the local one unless it is much fuller than the others, then those that report
-// space at random, weighted by available bytes per active stream, then the rest, whose reports may be out of date.
+// space at random, weighted by available bytes per active stream, then the slow ones, then the rest, whose reports may
+// be out of date.
 std::vector<const catalog::NodeInfo*> rank_nodes(std::span<const catalog::NodeInfo> nodes,
                                                  const PlacementRequest& request, std::mt19937_64& random);
+
+// True if a node that is not slow reports space for `request`.
+bool has_fast_node(std::span<const catalog::NodeInfo> nodes, const PlacementRequest& request);
 
 // Draws up to `count` of the nodes that accept replicas outside `excluded_domain`, weighted like rank_nodes.
 std::vector<NodeId> draw_peers(std::span<const catalog::NodeInfo> nodes, const std::string& excluded_domain,

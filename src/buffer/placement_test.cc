@@ -57,6 +57,18 @@ TEST(Placement, DrawsPeersWithSpaceFromOtherFailureDomains) {
   EXPECT_THAT(draw_peers(nodes, "a", 2, random), testing::UnorderedElementsAre(NodeId{3}, NodeId{4}));
 }
 
+TEST(Placement, UsesASlowNodeOnlyAsTheLastResort) {
+  std::vector nodes = {make_node(1, "a", 600), make_node(2, "b", 900), make_node(3, "c", 10)};
+  nodes[0].buffer.slowness = nodes[1].buffer.slowness = static_cast<int64_t>(Slowness::network);
+  EXPECT_THAT(*place_upload(nodes, 10), testing::ElementsAre(1, 3));
+  EXPECT_THAT(*place_upload(nodes, 10, {{3, ErrorCode::buffer_full}}), testing::ElementsAre(1, 2));
+  nodes[0].buffer.slowness = static_cast<int64_t>(Slowness::disk);
+  EXPECT_EQ(place_upload(nodes, 10)->front(), 3);
+  EXPECT_TRUE(has_fast_node(nodes, {.size = 10}));
+  EXPECT_FALSE(has_fast_node(nodes, {.size = 11}));
+  EXPECT_FALSE(has_fast_node(nodes, {.size = 10, .excluded_domains = {"c"}}));
+}
+
 TEST(Placement, AsksNodesWhoseReportIsOutOfDate) {
   EXPECT_TRUE(place_upload({make_node(1, "a", 0), make_node(2, "b", 0)}, 10));
 }

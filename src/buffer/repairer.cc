@@ -17,16 +17,6 @@ constexpr double kRetryDelayS = 0.5;
 constexpr double kQuarantineLifetimeS = 7 * 86'400;
 constexpr int kQuarantineCapacityDivisor = 50;
 
-// Passes each part that `reader` returns to `consume`.
-template <class Consumer>
-Status read_all(ReplicaReader& reader, Consumer consume) {
-  while (true) {
-    const std::string_view part = FTA_TRY(reader.read());
-    if (part.empty()) return {};
-    FTA_TRY(consume(part));
-  }
-}
-
 }  // namespace
 
 Repairer::Repairer(node::NodeContext& context, LocalReplicas& local, ReplicaClient& client)

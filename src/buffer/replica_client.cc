@@ -5,10 +5,8 @@
 #include <algorithm>
 
 #include "buffer/failover_reader.h"
-#include "buffer/local_replicas.h"
-#include "buffer/peers.h"
-#include "buffer/placement.h"
-#include "buffer/upload.h"
+#include "buffer/parallel_reader.h"
+#include "buffer/replicated_upload.h"
 #include "common/clock.h"
 #include "common/random.h"
 #include "node/context.h"
@@ -19,84 +17,42 @@ namespace {
 using catalog::NodeInfo;
 using catalog::ReplicaLocation;
 
-constexpr int kUploadReplicaCount = 2;
+constexpr int64_t kMinParallelReadBytes = 8 * ParallelReader::kRangeBytes;
+constexpr int kMaxExtraStreamCount = 48;  // Per process, at 4 MiB each.
 // In a larger cluster that is full, a list of nodes for each refusal would overload the catalog.
 constexpr size_t kMaxRefreshedNodeCount = 32;
 constexpr size_t kPreferredPeerCount = 8;
 constexpr int kMinSampledBufferNodeCount = 32;  // With fewer, all are candidates for each upload.
 constexpr double kMeanRedrawIntervalS = 30;
 
-bool is_member(const catalog::Membership& membership, const std::string& url) {
-  return std::ranges::any_of(membership.get_nodes()->nodes,
-                             [&](const NodeInfo& node) { return node.url == url && !node.is_removed; });
+// See ParallelReader::Options. A replica on this machine serves all streams unless it is slow, and one in this failure
+// domain serves twice as many as one elsewhere.
+double get_source_weight(const ReplicaRouter& router, NodeId node_id) {
+  constexpr double kNetworkWeight = 2 * ParallelReader::kMaxStreamCount;
+  const Distance distance = router.get_distance(node_id);
+  if (distance >= Distance::slow) return INFINITY;
+  return distance <= Distance::machine ? 1 : distance == Distance::failure_domain ? kNetworkWeight : 2 * kNetworkWeight;
 }
 
-// Copies one stream to its sinks, and checks its length first, so that a wrong one is not taken for a node's failure.
-class SinkGroup {
+class PublishingWriter final : public ReplicaWriter {
  public:
-  SinkGroup(std::optional<int64_t> size, ErrorCode size_error) : declared_size_(size), size_error_(size_error) {}
+  PublishingWriter(int64_t size, std::unique_ptr<ReplicaSink> sink)
+      : length_(size, ErrorCode::digest_mismatch), sink_(std::move(sink)) {}
 
-  // The local sink goes last: the others then work while it does.
-  void add_sink(std::unique_ptr<ReplicaSink> sink, bool is_local) {
-    sinks_.insert(is_local ? sinks_.end() : sinks_.begin(), std::move(sink));
+  Status write(std::string_view data) override {
+    FTA_TRY(length_.add_bytes(std::ssize(data)));
+    return data.empty() ? Status() : sink_->write(data);
   }
 
-  Status write(std::string_view data) {
-    if (data.empty()) return {};
-    size_ += std::ssize(data);
-    if (size_ > declared_size_.value_or(size_)) return reject_size();
-    for (const auto& sink : sinks_) FTA_TRY(sink->write(data));
+  Status finish() override {
+    FTA_TRY(length_.check_end());
+    FTA_TRY(sink_->finish());
     return {};
-  }
-
-  Result<FileRecord> finish() {
-    if (size_ == 0 || size_ != declared_size_.value_or(size_)) return reject_size();
-    for (const auto& sink : sinks_) FTA_TRY(sink->end_input());
-    const FileRecord record = FTA_TRY(sinks_.back()->finish());
-    for (size_t index = 0; index + 1 < sinks_.size(); ++index) {
-      const FileRecord other = FTA_TRY(sinks_[index]->finish());
-      if (other.size != record.size || other.adler32 != record.adler32) {
-        return make_error(ErrorCode::corrupt, "the replicas of file {} differ in size or Adler-32", record.file_id);
-      }
-    }
-    return record;
   }
 
  private:
-  tl::unexpected<Error> reject_size() const {
-    return make_error(size_error_, "received {} bytes, expected {}", size_, declared_size_.value_or(1));
-  }
-
-  const std::optional<int64_t> declared_size_;
-  const ErrorCode size_error_;
-  int64_t size_ = 0;
-  std::vector<std::unique_ptr<ReplicaSink>> sinks_;
-};
-
-struct ReplicatedUpload final : Upload {
-  ReplicatedUpload(FileId file_id, std::optional<int64_t> size)
-      : id(file_id), sinks(size, ErrorCode::invalid_argument) {}
-
-  FileId get_file_id() const override { return id; }
-  const std::vector<ReplicaLocation>& get_replicas() const override { return locations; }
-  Status write(std::string_view data) override { return sinks.write(data); }
-  Result<FileRecord> finish() override { return sinks.finish(); }
-
-  const FileId id;
-  std::vector<ReplicaLocation> locations;
-  SinkGroup sinks;
-};
-
-struct PublishingWriter final : ReplicaWriter {
-  explicit PublishingWriter(int64_t size) : sinks(size, ErrorCode::digest_mismatch) {}
-
-  Status write(std::string_view data) override { return sinks.write(data); }
-  Status finish() override {
-    FTA_TRY(sinks.finish());
-    return {};
-  }
-
-  SinkGroup sinks;
+  LengthCheck length_;
+  const std::unique_ptr<ReplicaSink> sink_;
 };
 
 }  // namespace
@@ -104,9 +60,8 @@ struct PublishingWriter final : ReplicaWriter {
 ReplicaClient::ReplicaClient(node::NodeContext& context, LocalReplicas* local)
     : context_(context),
       local_(local),
-      peers_(std::make_unique<Peers>(context.client, node::make_client_options(context.config),
-                                     context.config.settings.peer_timeout_s,
-                                     std::bind_front(is_member, std::cref(context.membership)))) {}
+      router_(std::make_unique<ReplicaRouter>(context, local)),
+      stream_budget_(kMaxExtraStreamCount) {}
 
 ReplicaClient::~ReplicaClient() = default;
 
@@ -114,48 +69,41 @@ Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_reader(const FileReco
                                                                   const std::vector<ReplicaLocation>& replicas,
                                                                   int64_t offset, int64_t length) {
   FTA_CHECK(offset >= 0 && length >= 0 && length <= file.size - offset);
-  const auto nodes = context_.membership.get_nodes();
-  // The local replica, then one in this failure domain. Among equals, a busy node is less likely to be first.
-  thread_local std::mt19937_64 random(std::random_device{}());
-  std::vector<std::tuple<int, double, const ReplicaLocation*>> costs;
-  for (const ReplicaLocation& replica : replicas) {
-    const NodeInfo* node = find_node(*nodes, replica.node_id);
-    const int tier = replica.node_id == context_.membership.get_node_id()   ? 0
-                     : node == nullptr || !is_reachable(*node)              ? 3
-                     : node->failure_domain == context_.node.failure_domain ? 1
-                                                                            : 2;
-    costs.emplace_back(tier, node == nullptr ? 0 : draw_read_cost(*node, random), &replica);
-  }
-  std::sort(costs.begin(), costs.end());
-  std::vector<ReplicaLocation> ranking;
-  ranking.reserve(costs.size());
-  for (const auto& cost : costs) ranking.push_back(*std::get<2>(cost));
-
-  auto reader =
-      std::make_unique<FailoverReader>(ReadRequest{.file = file, .offset = offset, .length = length},
-                                       std::move(ranking), std::bind_front(&ReplicaClient::open_replica, this));
+  // Only once, or a reader whose other replicas fail would return to the slow one and leave it forever.
+  const auto should_leave = [this, replicas, has_left = std::make_shared<std::atomic<bool>>()](NodeId node_id) {
+    const auto is_slow = [this](NodeId id) { return router_->is_slow(id); };
+    return is_slow(node_id) && !std::ranges::all_of(replicas, is_slow, &ReplicaLocation::node_id) &&
+           !has_left->exchange(true);
+  };
+  auto reader = std::make_unique<FailoverReader>(
+      ReadRequest{.file = file, .offset = offset, .length = length}, router_->rank_replicas(replicas),
+      [this, should_leave](NodeId node_id, const ReadRequest& request) {
+        return router_->open_reader(node_id, request, std::bind_front(should_leave, node_id));
+      });
   FTA_TRY(reader->open());
   return reader;
+}
+
+Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_bulk_reader(const FileRecord& file,
+                                                                       const std::vector<ReplicaLocation>& replicas) {
+  if (file.size < kMinParallelReadBytes || replicas.empty()) return open_reader(file, replicas, 0, file.size);
+  ParallelReader::Options options{.file = file,
+                                  .replicas = router_->rank_replicas(replicas),
+                                  .get_weight = std::bind_front(get_source_weight, std::cref(*router_)),
+                                  .open_range = std::bind_front(&ReplicaRouter::open_reader, router_.get())};
+  for (const ReplicaLocation& replica : options.replicas) {
+    if (!options.hold) options.hold = router_->hold_replica(replica, file).value_or(nullptr);
+  }
+  return std::make_unique<ParallelReader>(std::move(options), stream_budget_);
 }
 
 Result<std::unique_ptr<ReplicaWriter>> ReplicaClient::open_writer(const FileRecord& file,
                                                                   catalog::SpaceClass space_class,
                                                                   const std::optional<std::string>& excluded_domain) {
-  PlacementRequest placement{.space_class = space_class, .size = file.size};
+  PlacementRequest placement = router_->make_placement(space_class, file.size);
   if (excluded_domain) placement.excluded_domains.insert(*excluded_domain);
-  for (const NodeConfig& node : context_.config.nodes) {
-    // The nodes of a local cluster share a host, but stand for separate machines.
-    if (node.host == context_.node.host && node.failure_domain == context_.node.failure_domain) {
-      placement.colocated_node_names.insert(node.name);
-    }
-  }
-  auto writer = std::make_unique<PublishingWriter>(file.size);
-  FTA_TRY(place_replicas(context_.membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
-    const ReplicaKey key{context_.membership.get_id_generator().generate_id<ReplicaId>(), file.file_id};
-    writer->sinks.add_sink(FTA_TRY(open_sink(node, {key, space_class, file.size, file.adler32})), false);
-    return {};
-  }));
-  return writer;
+  const SinkRequest request{{.file_id = file.file_id}, space_class, file.size, file.adler32};
+  return std::make_unique<PublishingWriter>(file.size, FTA_TRY(router_->place_sink(placement, request)).sink);
 }
 
 Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t> size) {
@@ -182,7 +130,7 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   }
   if (candidate_urls.empty()) return upload;
   spdlog::debug("placing an upload again, for {} more nodes: {}", candidate_urls.size(), upload.error().message);
-  peers_->wait_until_reachable(candidate_urls, settings.peer_timeout_s);
+  router_->get_prober().wait_until_reachable(candidate_urls, settings.peer_timeout_s);
   return place_upload(current_list->nodes, size, unavailable_ids);
 }
 
@@ -207,34 +155,9 @@ std::vector<NodeInfo> ReplicaClient::select_preferred_nodes(const catalog::NodeL
 Result<std::unique_ptr<Upload>> ReplicaClient::place_upload(std::span<const NodeInfo> nodes,
                                                             std::optional<int64_t> size,
                                                             std::set<NodeId>& unavailable_ids) {
-  catalog::Membership& membership = context_.membership;
-  const PlacementRequest placement{.size = size.value_or(1),
-                                   .replica_count = kUploadReplicaCount,
-                                   .local_node_id = membership.get_node_id(),
-                                   .local_available_bytes = local_->table.get_report().ingest_available_bytes};
-  auto upload = std::make_unique<ReplicatedUpload>(membership.get_id_generator().generate_id<FileId>(), size);
-  FTA_TRY(place_replicas(nodes, placement, [&](const NodeInfo& node) -> Status {
-    const ReplicaKey key{membership.get_id_generator().generate_id<ReplicaId>(), upload->id};
-    auto sink = open_sink(node, {.key = key, .size = size});
-    if (!sink && sink.error().code == ErrorCode::unavailable) unavailable_ids.insert(node.node_id);
-    upload->sinks.add_sink(FTA_TRY(std::move(sink)), node.node_id == membership.get_node_id());
-    upload->locations.push_back({key.replica_id, node.node_id});
-    return {};
-  }));
+  auto upload = std::make_unique<ReplicatedUpload>(*router_, size);
+  FTA_TRY(upload->open_replicas(nodes, local_->table.get_report().ingest_available_bytes, unavailable_ids));
   return upload;
 }
-
-Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_replica(NodeId node_id, const ReadRequest& request) {
-  if (local_ != nullptr && node_id == context_.membership.get_node_id()) return local_->open_reader(request);
-  return peers_->open_reader(node_id, FTA_TRY(context_.membership.look_up_url(node_id)), request);
-}
-
-Result<std::unique_ptr<ReplicaSink>> ReplicaClient::open_sink(const NodeInfo& node, const SinkRequest& request) {
-  if (local_ != nullptr && node.node_id == context_.membership.get_node_id()) return local_->open_sink(request);
-  if (!is_reachable(node)) return make_error(ErrorCode::unavailable, "it does not answer");
-  return peers_->open_sink(node.node_id, node.url, request);
-}
-
-bool ReplicaClient::is_reachable(const NodeInfo& node) const { return peers_->is_reachable(node.url); }
 
 }  // namespace fta::buffer

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <semaphore>
 #include <set>
 #include <span>
 #include <string>
@@ -21,11 +22,8 @@ struct NodeContext;
 namespace fta::buffer {
 
 class LocalReplicas;
-class Peers;
-class ReplicaSink;
+class ReplicaRouter;
 class Upload;
-struct ReadRequest;
-struct SinkRequest;
 
 // A file as the catalog records it.
 struct FileRecord {
@@ -41,10 +39,20 @@ class ReplicaReader {
  public:
   virtual ~ReplicaReader() = default;
 
-  // Returns the next part of the range (at most 1 MiB), or an empty view after its end. The view is valid until the
+  // Returns the next part of the range (at most 2 MiB), or an empty view after its end. The view is valid until the
   // next call. Every error is retryable.
   virtual Result<std::string_view> read() = 0;
 };
+
+// Passes each part that `reader` returns to `consume`.
+template <class Consumer>
+Status read_all(ReplicaReader& reader, Consumer consume) {
+  while (true) {
+    const std::string_view part = FTA_TRY(reader.read());
+    if (part.empty()) return {};
+    FTA_TRY(consume(part));
+  }
+}
 
 // A new replica of a file that the catalog already records. Destroying it before finish() releases the reservation and
 // stores nothing. Not thread-safe.
@@ -67,12 +75,17 @@ class ReplicaClient {
   explicit ReplicaClient(node::NodeContext& context, LocalReplicas* local = nullptr);
   ~ReplicaClient();
 
-  // Opens bytes [offset, offset + length) of `file`, from the local replica if there is one. The reader fails over to
-  // the next of `replicas` in mid-stream. A read of the whole file also checks its Adler-32 before it returns the last
-  // part. Errors: not_on_disk if no replica exists any more (look the file up again), otherwise retryable ones.
+  // Opens bytes [offset, offset + length) of `file`, from the nearest replica. The reader continues from the next of
+  // `replicas` if that fails or turns slow. A read of the whole file also checks its Adler-32 before it returns the
+  // last part. Errors: not_on_disk if no replica exists any more (look the file up again), otherwise retryable ones.
   Result<std::unique_ptr<ReplicaReader>> open_reader(const FileRecord& file,
                                                      const std::vector<catalog::ReplicaLocation>& replicas,
                                                      int64_t offset, int64_t length);
+
+  // Opens all of `file` for a consumer that can be faster than one TCP stream: see ParallelReader. The consumer must
+  // check the Adler-32. Precondition: this node holds none of `replicas`. Errors: those of open_reader.
+  Result<std::unique_ptr<ReplicaReader>> open_bulk_reader(const FileRecord& file,
+                                                          const std::vector<catalog::ReplicaLocation>& replicas);
 
   // Chooses a buffer node outside `excluded_domain` and reserves file.size bytes of `space_class` on it. Errors:
   // buffer_full and too_few_nodes (try again later), too_large (no node can ever hold the file).
@@ -82,6 +95,8 @@ class ReplicaClient {
   // See BufferNode. Precondition: `local` is not null.
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
 
+  ReplicaRouter& get_router() const { return *router_; }
+
  private:
   // Returns the local node and a few peers, which are drawn again from time to time. With all nodes as candidates,
   // every gateway would rank them all for each upload, and keep a connection to each.
@@ -89,13 +104,11 @@ class ReplicaClient {
   // One attempt. Adds the nodes that do not answer to `unavailable_ids`.
   Result<std::unique_ptr<Upload>> place_upload(std::span<const catalog::NodeInfo> nodes, std::optional<int64_t> size,
                                                std::set<NodeId>& unavailable_ids);
-  Result<std::unique_ptr<ReplicaReader>> open_replica(NodeId node_id, const ReadRequest& request);
-  Result<std::unique_ptr<ReplicaSink>> open_sink(const catalog::NodeInfo& node, const SinkRequest& request);
-  bool is_reachable(const catalog::NodeInfo& node) const;
 
   node::NodeContext& context_;
   LocalReplicas* const local_;
-  std::unique_ptr<Peers> peers_;
+  const std::unique_ptr<ReplicaRouter> router_;
+  std::counting_semaphore<> stream_budget_;  // Of all ParallelReaders.
   std::mutex preferred_mutex_;
   std::vector<NodeId> preferred_ids_;
   double redraw_at_s_ = 0;

@@ -13,7 +13,8 @@ using boost::endian::little_int64_t;
 using boost::endian::little_uint32_t;
 
 constexpr int64_t kChecksumBytes = kBlockBytes - kBlockPayloadBytes;
-constexpr int64_t kMinDirectReadBytes = 2 * kDirectBufferBytes;
+constexpr int64_t kMinDirectFileBytes = 2 * kDirectBufferBytes;
+constexpr int64_t kMinDirectRangeBytes = 4 * kBlockBytes;
 
 struct Footer {
   std::array<char, 8> magic = {'F', 'T', 'A', 'R', 'E', 'P', 'L', '\n'};
@@ -116,25 +117,33 @@ Status ReplicaFileWriter::open_file(const std::filesystem::path& path) {
 
 Status ReplicaFileWriter::seal_block() { return writer_->append(view_bytes(little_uint32_t(block_checksum_))); }
 
+ReplicaFileReader::ReplicaFileReader(File file, ReplicaId replica_id, const FileRecord& record)
+    : file_(std::move(file)),
+      replica_id_(replica_id),
+      record_(record),
+      block_(std::make_unique_for_overwrite<char[]>(std::min(record.size + kChecksumBytes, kBlockBytes))),
+      end_offset_(record.size) {}
+
 Result<ReplicaFileReader> ReplicaFileReader::open(const std::filesystem::path& path, std::string_view cluster_id,
                                                   ReplicaKey key) {
-  ReplicaFileReader reader;
-  reader.file_ = FTA_TRY(File::open(path, O_RDONLY));
-  const int64_t stored_length = FTA_TRY(reader.file_.get_size());
+  File file = FTA_TRY(File::open(path, O_RDONLY));
+  const int64_t stored_length = FTA_TRY(file.get_size());
   const int64_t size = get_payload_size(stored_length);
   Footer footer;
-  if (size > 0) {
-    FTA_TRY(reader.file_.read_at(stored_length - kFooterBytes, {reinterpret_cast<char*>(&footer), sizeof(footer)}));
-  }
-  reader.record_ = {key.file_id, size, footer.adler32};
-  if (view_bytes(footer) != view_bytes(make_footer(cluster_id, key.replica_id, reader.record_))) {
+  if (size > 0) FTA_TRY(file.read_at(stored_length - kFooterBytes, {reinterpret_cast<char*>(&footer), sizeof(footer)}));
+  const FileRecord record{key.file_id, size, footer.adler32};
+  if (view_bytes(footer) != view_bytes(make_footer(cluster_id, key.replica_id, record))) {
     return make_error(ErrorCode::corrupt, "replica {} of file {} has an invalid footer or length", key.replica_id,
                       key.file_id);
   }
-  reader.replica_id_ = key.replica_id;
-  reader.block_ = std::make_unique_for_overwrite<char[]>(std::min(size + kChecksumBytes, kBlockBytes));
-  reader.end_offset_ = size;
-  return reader;
+  return ReplicaFileReader(std::move(file), key.replica_id, record);
+}
+
+// The writer extends the file sequentially. A block that a footer's length follows cannot be the short last one.
+Result<ReplicaFileReader> ReplicaFileReader::open_partial(const std::filesystem::path& path, ReplicaKey key) {
+  File file = FTA_TRY(File::open(path.native() + std::string(ReplicaFileWriter::kPartialSuffix), O_RDONLY));
+  const int64_t block_count = std::max<int64_t>(FTA_TRY(file.get_size()) - kFooterBytes, 0) / kBlockBytes;
+  return ReplicaFileReader(std::move(file), key.replica_id, {key.file_id, block_count * kBlockPayloadBytes});
 }
 
 Status ReplicaFileReader::set_range(int64_t offset, int64_t length, bool is_reused) {
@@ -145,16 +154,17 @@ Status ReplicaFileReader::set_range(int64_t offset, int64_t length, bool is_reus
   offset_ = offset;
   end_offset_ = offset + length;
   direct_reader_.reset();
-  if (length >= kMinDirectReadBytes && !is_reused) {
-    direct_reader_ = DirectReader::open(file_.get_path(), offset_ / kBlockPayloadBytes * kBlockBytes,
-                                        (end_offset_ - 1) / kBlockPayloadBytes * kBlockBytes);
+  if (record_.size >= kMinDirectFileBytes && length >= kMinDirectRangeBytes && !is_reused) {
+    const int64_t end_index = std::min(divide_rounding_up(end_offset_, kBlockPayloadBytes), get_last_block_index());
+    direct_reader_ =
+        DirectReader::open(file_.get_path(), offset_ / kBlockPayloadBytes * kBlockBytes, end_index * kBlockBytes);
   }
   return {};
 }
 
-// The last block of a replica has an unaligned length, so that of any range is read through the page cache.
+// The last block of a replica has an unaligned length, so it is read through the page cache.
 Result<std::string_view> ReplicaFileReader::read_block(int64_t block_index, size_t stored_bytes) {
-  if (block_index == (end_offset_ - 1) / kBlockPayloadBytes) direct_reader_.reset();
+  if (block_index == get_last_block_index()) direct_reader_.reset();
   if (direct_reader_ != nullptr) return direct_reader_->read(stored_bytes);
   return std::string_view(block_.get(),
                           FTA_TRY(file_.read_at(block_index * kBlockBytes, {block_.get(), stored_bytes})));

@@ -60,7 +60,11 @@ class ReplicaFileReader final : public ReplicaReader {
   // Checks the footer against `cluster_id`, `key` and the file's length. The range is the whole replica.
   static Result<ReplicaFileReader> open(const std::filesystem::path& path, std::string_view cluster_id, ReplicaKey key);
 
-  // A long range bypasses the page cache unless `is_reused`, which says that more reads of it are likely.
+  // Opens the replica that a ReplicaFileWriter is writing for `path`. Its size is that of the full blocks so far.
+  static Result<ReplicaFileReader> open_partial(const std::filesystem::path& path, ReplicaKey key);
+
+  // A long range of a large file bypasses the page cache unless `is_reused`, which says that more reads of it are
+  // likely.
   Status set_range(int64_t offset, int64_t length, bool is_reused = false);
   Result<std::string_view> read() override;
 
@@ -71,10 +75,13 @@ class ReplicaFileReader final : public ReplicaReader {
   const FileRecord& get_record() const { return record_; }
 
  private:
+  ReplicaFileReader(File file, ReplicaId replica_id, const FileRecord& record);
+
+  int64_t get_last_block_index() const { return (record_.size - 1) / kBlockPayloadBytes; }
   Result<std::string_view> read_block(int64_t block_index, size_t stored_bytes);
 
   File file_;
-  std::unique_ptr<DirectReader> direct_reader_;  // Covers the range's blocks before its last.
+  std::unique_ptr<DirectReader> direct_reader_;  // Covers the range's blocks, except for the last of the file.
   ReplicaId replica_id_;
   FileRecord record_;
   std::unique_ptr<char[]> block_;

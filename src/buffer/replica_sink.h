@@ -1,6 +1,7 @@
 // The receiving end of one new replica, on this node or another.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -11,7 +12,19 @@ namespace fta::buffer {
 
 // PUT stores a replica, and GET reads a range of one. The header holds a SinkRequest or a ReadRequest as JSON.
 inline constexpr const char* kReplicaPath = "/api/internal/replica";
+// PUT keeps the replica of a ReadRequest on disk for as long as its body lasts.
+inline constexpr const char* kReplicaHoldPath = "/api/internal/replica-hold";
 inline constexpr const char* kRequestHeader = "FTA-Replica-Request";
+
+// From this length on, bandwidth and not latency decides how long a transfer takes.
+inline constexpr int64_t kMinBulkBytes = 1 << 20;
+
+// Is polled during a stream, also from other threads, and must not block. Once it has returned true, the stream fails
+// with `cancelled`.
+using AbandonCheck = std::function<bool()>;
+
+// Keeps a replica on another node from eviction until it is destroyed. Calling it restarts that node's idle timeout.
+using ReplicaHold = std::function<Status()>;
 
 struct SinkRequest {
   catalog::ReplicaKey key;
@@ -19,7 +32,11 @@ struct SinkRequest {
   std::optional<int64_t> size;
   // Set if the catalog records the file: the node then checks the replica and publishes it. Empty for an upload.
   std::optional<uint32_t> adler32;
-  FTA_FIELDS(SinkRequest, key, space_class, size, adler32)
+  int stream_count = 1;  // See striped_sink.h. More than one needs `size`.
+  int stream_index = 0;
+  FTA_FIELDS(SinkRequest, key, space_class, size, adler32, stream_count, stream_index)
+
+  bool is_bulk() const { return size.value_or(kMinBulkBytes) >= kMinBulkBytes; }
 };
 
 struct ReadRequest {
@@ -27,7 +44,9 @@ struct ReadRequest {
   FileRecord file;
   int64_t offset = 0;
   int64_t length = 0;
-  FTA_FIELDS(ReadRequest, replica_id, file, offset, length)
+  // The replica is still being written: the range ends early with the last block in its file, and takes no reference.
+  bool is_partial = false;
+  FTA_FIELDS(ReadRequest, replica_id, file, offset, length, is_partial)
 };
 
 // Holds a reservation. Destroying it before finish() stores nothing. After an error it can only be destroyed.
@@ -42,6 +61,31 @@ class ReplicaSink {
 
   // Returns what was stored, once it is durable.
   virtual Result<FileRecord> finish() = 0;
+};
+
+// Checks the length of a stream before its sinks do, so that a wrong one is not taken for a node's failure.
+class LengthCheck {
+ public:
+  LengthCheck(std::optional<int64_t> declared_size, ErrorCode error_code)
+      : declared_size_(declared_size), error_code_(error_code) {}
+
+  std::optional<int64_t> get_declared_size() const { return declared_size_; }
+
+  Status add_bytes(int64_t byte_count) {
+    size_ += byte_count;
+    return size_ > declared_size_.value_or(size_) ? reject_size() : Status();
+  }
+
+  Status check_end() const { return size_ == 0 || size_ != declared_size_.value_or(size_) ? reject_size() : Status(); }
+
+ private:
+  Status reject_size() const {
+    return make_error(error_code_, "received {} bytes, expected {}", size_, declared_size_.value_or(1));
+  }
+
+  const std::optional<int64_t> declared_size_;
+  const ErrorCode error_code_;
+  int64_t size_ = 0;
 };
 
 }  // namespace fta::buffer

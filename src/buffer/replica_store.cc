@@ -151,9 +151,15 @@ Result<std::vector<StoredReplica>> ReplicaStore::list_shard(int shard_index) con
   return replicas;
 }
 
-Status ReplicaStore::probe_disk() const {
-  const File file = FTA_TRY(File::open(directory_ / "probe", O_WRONLY | O_CREAT));
+// Not every file system has O_TMPFILE. Concurrent calls can share a file, which does not disturb a test.
+Result<File> ReplicaStore::create_unnamed_file() const {
+  File file = FTA_TRY(File::open(directory_ / "probe", O_RDWR | O_CREAT));
   FTA_TRY(remove_file(file.get_path()));
+  return file;
+}
+
+Status ReplicaStore::probe_disk() const {
+  const File file = FTA_TRY(create_unnamed_file());
   FTA_TRY(file.write_at(0, std::string(kBlockBytes, '\xff')));
   return file.sync();
 }

@@ -31,6 +31,11 @@ class ReplicaStore {
   ReplicaFileWriter create_file(ReplicaKey key) const { return {get_path(key), cluster_id_, key}; }
   Result<ReplicaFileReader> open_file(ReplicaKey key) const;
 
+  // See ReplicaFileReader::open_partial.
+  Result<ReplicaFileReader> open_partial_file(ReplicaKey key) const {
+    return ReplicaFileReader::open_partial(get_path(key), key);
+  }
+
   // Makes earlier changes of the replica's name durable. Concurrent calls share one fsync.
   Status sync_name(ReplicaId replica_id);
 
@@ -45,6 +50,9 @@ class ReplicaStore {
 
   // The complete replica files of one shard.
   Result<std::vector<StoredReplica>> list_shard(int shard_index) const;
+
+  // For tests of the disk. It is open for reading and writing, and its space is freed when it closes.
+  Result<File> create_unnamed_file() const;
 
   // Writes, syncs and unlinks one block, to test the disk.
   Status probe_disk() const;

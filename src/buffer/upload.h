@@ -10,12 +10,13 @@ namespace fta::buffer {
 
 // Use: BeginUpload(file_id, replicas), write..., finish, CommitUpload; after any error, AbortUpload. Destroying it
 // before finish() releases both reservations and stores nothing. After finish() the replicas stay until the catalog
-// orders them unlinked. Not thread-safe.
+// orders them unlinked. If one replica fails, the upload registers another in its place. Not thread-safe.
 class Upload {
  public:
   virtual ~Upload() = default;
 
   virtual FileId get_file_id() const = 0;
+  // The initial replicas.
   virtual const std::vector<catalog::ReplicaLocation>& get_replicas() const = 0;
 
   // Appends `data` to both replicas. Any length works; 256 KiB to 1 MiB is fastest. Errors: buffer_full or too_large

@@ -100,11 +100,8 @@ struct TapeSettings {
   double full_locate_s = 2;
   double flush_s = 0.1;
   double library_scan_interval_s = 600;  // How often a tape server looks for missing and short tapes.
-  // Raises each drive's memory for data in flight, so that up to eight large files are fetched in parallel. It helps
-  // where one TCP stream is slower than a drive, and is off because of the memory. See journal/scale-out.md.
-  int64_t drive_read_ahead_bytes = 0;
   FTA_FIELDS(TapeSettings, tape_capacity_bytes, drive_rate_bytes_per_s, mount_s, unmount_s, full_locate_s, flush_s,
-             library_scan_interval_s, drive_read_ahead_bytes)
+             library_scan_interval_s)
 };
 
 // fifo and cta are baselines for comparison; see docs/scheduling.md.

@@ -134,9 +134,12 @@ Status DirectWriter::finish() {
 std::unique_ptr<DirectReader> DirectReader::open(const std::filesystem::path& path, int64_t offset,
                                                  int64_t end_offset) {
   auto reader = std::make_unique<DirectReader>();
-  reader->current_buffer_ = get_read_pool().take_buffer();
   reader->next_buffer_ = get_read_pool().take_buffer();
-  if (reader->current_buffer_ == nullptr || reader->next_buffer_ == nullptr) return nullptr;
+  if (reader->next_buffer_ == nullptr) return nullptr;
+  if (end_offset - offset > kDirectBufferBytes) {
+    reader->current_buffer_ = get_read_pool().take_buffer();
+    if (reader->current_buffer_ == nullptr) return nullptr;
+  }
   Result<File> file = File::open(path, O_RDONLY | O_DIRECT);
   if (!file) return nullptr;
   reader->file_ = std::move(*file);

@@ -83,8 +83,8 @@ Result<double> parse_quantity(std::string_view key, std::string_view text) {
 
 Status assign_setting(Settings& settings, std::string_view key, const json::value& value) {
   // The cluster directories and inventories of release 0.1.0 contain these.
-  constexpr std::array kObsoleteKeys = {"catalog_connections", "catalog_leader_ttl_s", "python_program",
-                                        "etcd_program"};
+  constexpr std::array kObsoleteKeys = {"catalog_connections", "catalog_leader_ttl_s", "python_program", "etcd_program",
+                                        "drive_read_ahead_bytes"};
   if (std::ranges::count(kObsoleteKeys, key) > 0) return {};
   Status status = make_error(ErrorCode::invalid_argument, "unknown key \"{}\"", key);
   visit_settings(settings, [&](const char* name, auto& field) {

@@ -51,16 +51,14 @@ Result<bool> check_preconditions(const Call& call, const catalog::Entry& entry) 
   return matches_etag(call.get_header("If-None-Match"), etag, /*accepts_weak=*/true);
 }
 
-// Returns the signed URL of a node that holds `entry`, unless this node should send the `byte_count` bytes itself.
+// Returns the signed URL of `entry` on another node, unless this node should send the `byte_count` bytes itself.
 std::optional<std::string> choose_redirect(const Call& call, const catalog::Entry& entry, int64_t byte_count) {
   const node::NodeContext& context = call.gateway.context;
-  if (byte_count < call.gateway.get_settings().redirect_threshold_bytes ||
-      call.exchange.get_request().query.contains(kSignatureParameter) ||
-      call.get_header("Prefer").find("no-redirect") != std::string_view::npos ||
-      std::ranges::count(entry.replicas, context.membership.get_node_id(), &catalog::ReplicaLocation::node_id) > 0) {
-    return std::nullopt;
-  }
-  const NodeId node_id = entry.replicas[std::random_device()() % entry.replicas.size()].node_id;
+  const bool may_redirect = byte_count >= call.gateway.get_settings().redirect_threshold_bytes &&
+                            !call.exchange.get_request().query.contains(kSignatureParameter) &&
+                            call.get_header("Prefer").find("no-redirect") == std::string_view::npos;
+  const NodeId node_id = call.gateway.buffer.route_read(entry, byte_count, may_redirect);
+  if (node_id == context.membership.get_node_id()) return std::nullopt;
   const Result<std::string> node_url = context.membership.look_up_url(node_id);
   if (!node_url) return std::nullopt;  // This node may still be able to read the other replica.
   // The signature covers the path, not the file id, so that a replacement in between does not turn into a 404.
@@ -140,8 +138,7 @@ Status read_ranges(Gateway& gateway, const catalog::Entry& entry, std::span<cons
       position = range.offset;
       run_end = find_run_end(ranges.subspan(index));
       FTA_FAULT_POINT("read.before_open");
-      reader = FTA_TRY(gateway.buffer.get_replica_client().open_reader({entry.file_id, entry.size, entry.adler32},
-                                                                       entry.replicas, position, run_end - position));
+      reader = FTA_TRY(gateway.buffer.open_reader(entry, position, run_end - position));
     }
     while (position < get_end(range)) {
       if (block.empty()) block = FTA_TRY(reader->read());

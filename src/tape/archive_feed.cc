@@ -134,8 +134,7 @@ void ArchiveFeed::fetch_files(const std::stop_token& stop) {
 
 Status ArchiveFeed::fetch_file(ClaimedFile& file, const std::stop_token& stop) {
   const catalog::ArchiveJob& job = file.job;
-  const auto reader =
-      FTA_TRY(mount_.replicas.open_reader({job.file_id, job.size, job.adler32}, job.replicas, 0, job.size));
+  const auto reader = FTA_TRY(mount_.replicas.open_bulk_reader({job.file_id, job.size, job.adler32}, job.replicas));
   const ByteSource payload = make_part_source([&] { return reader->read(); });
   int64_t offset = file.stream_offset;
   for (SegmentEncoder encoder(file.header); !encoder.is_finished();) {

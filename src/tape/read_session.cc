@@ -185,11 +185,18 @@ class ReadSession {
         ++delivery;
         continue;
       }
-      const catalog::Segment segment = delivery->get_job().segment;
+      const RecallJob job = delivery->get_job();
+      const catalog::Segment& segment = job.segment;
       const Status status = delivery->wait_for_result();
       delivery = publishing_.erase(delivery);
       if (status) {
         ++published_count_;
+        continue;
+      }
+      if (status.error().code == ErrorCode::unavailable && repeated_file_ids_.insert(segment.file_id).second) {
+        spdlog::warn("reading a file again for another buffer node: mount_id={} file_id={}: {}", mount_.order.mount_id,
+                     segment.file_id, status.error().message);
+        queued_.push_front(job);
         continue;
       }
       failed_file_ids_.insert(segment.file_id);
@@ -212,8 +219,9 @@ class ReadSession {
   std::list<Delivery> publishing_;
   double refreshed_at_s_ = 0;
   int page_size_ = kMinJobPageSize;
-  int taken_job_count_ = 0;                     // Since the last refresh.
-  std::unordered_set<FileId> failed_file_ids_;  // Left to the next mount.
+  int taken_job_count_ = 0;                       // Since the last refresh.
+  std::unordered_set<FileId> failed_file_ids_;    // Left to the next mount.
+  std::unordered_set<FileId> repeated_file_ids_;  // Their first buffer node failed or turned slow.
   std::map<catalog::SpaceClass, int64_t> refused_sizes_;
   std::optional<double> refused_since_s_;
   std::optional<Error> buffer_error_;

@@ -48,13 +48,13 @@ inline SessionLimits derive_session_limits(const Settings& settings, int drive_c
   constexpr double kFlushAgeFactor = 30;  // Keeps flushes near 3% of a streaming drive's time.
   const int64_t rate = std::min(settings.drive_rate_bytes_per_s, int64_t{1} << 40);
   const double exchange_s = settings.mount_s + settings.unmount_s;
-  const int64_t buffer_bytes = std::max({2 * kDataBlockBytes, settings.drive_read_ahead_bytes,
-                                         std::min({rate, kMaxDriveBufferBytes, kProcessBufferBytes / drive_count})});
+  const int64_t buffer_bytes =
+      std::max(2 * kDataBlockBytes, std::min({rate, kMaxDriveBufferBytes, kProcessBufferBytes / drive_count}));
   return {.buffer_bytes = buffer_bytes,
           .command_bytes = std::clamp<int64_t>(buffer_bytes / kDataBlockBytes / 8, 1, 8) * kDataBlockBytes,
-          .lead_bytes = std::max(rate / 2 + 1, settings.drive_read_ahead_bytes),
+          .lead_bytes = rate / 2 + 1,
           .rate_bytes_per_s = rate,
-          .fetch_thread_count = settings.drive_read_ahead_bytes > 0 ? 8 : 4,
+          .fetch_thread_count = 4,
           .max_bypass_s = settings.scheduling_policy == SchedulingPolicy::adaptive ? std::max(1.0, exchange_s) : 0,
           .poll_interval_s = std::clamp(settings.flush_s / 2, 0.02, 0.25),
           .linger_s = std::max(0.2, 2 * settings.flush_s),

@@ -170,10 +170,13 @@ def test_unreadable_replica_is_replaced_from_the_other(undrained_cluster):
 def test_writes_avoid_a_failing_disk(undrained_cluster, fault_point):
     cluster = undrained_cluster
     with cluster.arm_fault_point(fault_point, "error", node_names=["buffer-0"]):
-        response = cluster.put("/failed", os.urandom(FILE_BYTES), endpoint=0)
+        # With a second failing disk, no node can replace the failed replica.
+        with cluster.arm_fault_point(fault_point, "error", node_names=["buffer-1"]):
+            response = cluster.put("/failed", os.urandom(FILE_BYTES), endpoint=0)
         assert response.status_code == (507 if fault_point == "disk.full" else 504)
         assert response.json()["retryable"]
         assert cluster.get("/failed").status_code == 404
+        wait_until(lambda: "accepts writes again" in cluster.read_log("buffer-1"))
         contents = write_files(cluster, "/elsewhere", 5, endpoint=0)
         assert list_replica_files(cluster, "buffer-0") == []
     wait_until(lambda: "accepts writes again" in cluster.read_log("buffer-0"))

@@ -1,0 +1,74 @@
+#include "buffer/health_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ctime>
+
+#include "buffer/transfer_check.h"
+
+namespace fta::buffer {
+namespace {
+
+constexpr double kUpdateIntervalS = 0.5;
+
+std::string format_alarm(const Verdict& verdict) {
+  const char* cause = verdict.cause == Slowness::network ? "network"
+                      : verdict.cause == Slowness::disk  ? "disk"
+                                                         : "process or machine";
+  return fmt::format("the node is slow, and the others avoid it: {}; check its {}", verdict.evidence, cause);
+}
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(node::NodeContext& context, LocalReplicas& local, const Prober& prober)
+    : local_(local),
+      prober_(prober),
+      detector_(static_cast<double>(context.config.settings.drive_rate_bytes_per_s) / 2),
+      thread_(run_periodically(0, std::bind_front(&HealthMonitor::update_verdict, this))) {
+  context.add_route("PUT", kProbePath, auth::Permission::internal,
+                    [this](http::Exchange& exchange, const auth::Principal&) -> Status {
+                      const ProbeRequest probe = FTA_TRY(exchange.read_json<ProbeRequest>());
+                      std::unique_lock lock(mutex_);
+                      const ProbeAnswer answer = detector_.answer_probe(probe, get_monotonic_s());
+                      lock.unlock();
+                      return exchange.respond_json(answer);
+                    });
+  context.add_route(
+      "PUT", kTransferTestPath, auth::Permission::internal,
+      [this](http::Exchange& exchange, const auth::Principal&) { return serve_transfer_test(local_.store, exchange); });
+}
+
+void HealthMonitor::fill_report(catalog::NodeReport& report) const {
+  const std::lock_guard lock(mutex_);
+  const Verdict& verdict = detector_.get_verdict();
+  report.buffer.slowness = static_cast<int64_t>(verdict.cause);
+  if (verdict.cause != Slowness::none) report.alarms.push_back(format_alarm(verdict));
+}
+
+void HealthMonitor::update_verdict(const std::stop_token& stop) {
+  const double due_at_s = get_monotonic_s() + kUpdateIntervalS;
+  if (!sleep_for(kUpdateIntervalS, stop)) return;
+  stalled_s_ += get_monotonic_s() - due_at_s;
+  const WaitMeter::Totals syncs = local_.syncs.get_totals();
+  const NodeTotals totals{.traffic_bytes = local_.counters.buffer_read_bytes + local_.counters.buffer_written_bytes,
+                          .disk_wait_s = local_.disk_waits.get_totals().wait_s,
+                          .sync_s = syncs.wait_s,
+                          .sync_count = syncs.finished_count,
+                          .cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+                          .stalled_s = stalled_s_};
+  const std::vector<NodeMeasures> references = prober_.list_reference_measures();
+
+  std::unique_lock lock(mutex_);
+  const Slowness previous_cause = detector_.get_verdict().cause;
+  detector_.update_verdict(totals, references, get_monotonic_s());
+  const Verdict verdict = detector_.get_verdict();
+  const bool needs_test_sync = detector_.needs_test_sync();
+  lock.unlock();
+
+  if (verdict.cause != previous_cause) {
+    spdlog::warn("{}", verdict.cause == Slowness::none ? "the node is no longer slow" : format_alarm(verdict));
+  }
+  if (needs_test_sync) local_.sync_test_write();
+}
+
+}  // namespace fta::buffer
