@@ -4,10 +4,12 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # A system test runs a whole cluster, but mostly waits.
 TEST_WORKER_COUNT ?= $(shell expr $(CORE_COUNT) / 3 + 1)
-CXX_FILES := $(sort $(wildcard src/*/*.h src/*/*.cc src/*/*/*.h src/*/*/*.cc tests/fuzz/*.h tests/fuzz/*.cc))
-PYTHON_PROGRAMS := $(wildcard bench/*.py tools/*.py src/*/*.py) $(filter-out tests/checker/test_%,$(wildcard tests/checker/*.py))
+RELEASED_COMMIT := 0d23ab8efc5d116072724b25a83edc1dc2f7fb71
+CXX_FILES := $(sort $(wildcard src/*/*.h src/*/*.cc src/*/*/*.h src/*/*/*.cc tests/fuzz/*.h tests/fuzz/*.cc \
+                               tests/model/simulation/*.h tests/model/simulation/*.cc))
+PYTHON_PROGRAMS := $(wildcard bench/*.py tools/*.py src/*/*.py tests/model/simulation/*.py) $(filter-out tests/checker/test_%,$(wildcard tests/checker/*.py))
 
-.PHONY: build demo package test test-build lint unit-test system-test fuzz format packages test-packages clean
+.PHONY: build demo package test test-build released-build lint unit-test system-test fuzz format packages test-packages clean
 .NOTPARALLEL:
 
 build: packages
@@ -37,7 +39,20 @@ lint: test-packages
 unit-test: test-build
 	ctest --test-dir build/$(PRESET) --output-on-failure --parallel $(CORE_COUNT)
 
-system-test: test-build
+# The previous release writes the data of the upgrade test. It builds sooner without optimization.
+released-build: test-packages build/released/$(RELEASED_COMMIT).built
+
+build/released/$(RELEASED_COMMIT).built:
+	rm -rf $(@D)
+	mkdir -p $(@D)/source
+	git archive --output=$(@D)/source.tar $(RELEASED_COMMIT)
+	tar -xf $(@D)/source.tar -C $(@D)/source
+	cmake -S $(@D)/source -B $(@D) --preset release -DCMAKE_CXX_FLAGS=-O0 --log-level=WARNING
+	cmake --build $(@D) --target fta ftad --parallel $(CORE_COUNT)
+	find $(@D) -name '*.[oa]' -delete
+	touch $@
+
+system-test: test-build released-build
 	FTA_BIN_DIRECTORY=build/$(PRESET)/bin $(PYTHON) -m pytest -n $(TEST_WORKER_COUNT) --durations=10 $(PYTEST_ARGUMENTS)
 
 # Each target runs for $FUZZ_DURATION_S seconds (60).

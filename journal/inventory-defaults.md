@@ -15,6 +15,6 @@ example inventory now states its ports and pools, so a cluster that starts from 
 
 ## Backup nodes
 
-The two default nodes are asynchronous. Synchronous ones would stop the first upgraded machine's requests until the
-machines with backup nodes had been upgraded too, and had each copied the catalog. `up --wait` ignores them for the same
-reason. Listed backup nodes stay synchronous.
+The two default nodes were asynchronous at first. Synchronous ones would have stopped the first upgraded machine's
+requests until the machines with backup nodes had been upgraded too, and had each copied the catalog. They became
+synchronous once [nothing waited before a first base backup](catalog-backup.md).

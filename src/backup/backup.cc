@@ -6,8 +6,9 @@
 #include <csignal>
 
 #include "backup/backup_directory.h"
+#include "backup/chain.h"
+#include "backup/primary_session.h"
 #include "catalog/membership.h"
-#include "catalog_member/postgresql.h"
 #include "common/clock.h"
 #include "common/process.h"
 #include "disk/attachment.h"
@@ -19,10 +20,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr double kPollIntervalS = 0.2;
+constexpr double kPublicationPollIntervalS = 0.01;
 constexpr double kCatalogTimeoutS = 3;
 constexpr double kBaseRetryIntervalS = 60;
+constexpr double kFirstBaseRetryIntervalS = 1;
 constexpr double kStableStreamS = 5;
-constexpr int kMaxStreamFailureCount = 5;  // In a row on one primary; then the chain cannot be continued.
+constexpr int kStreamFailureAlarmCount = 3;
+constexpr const char* kUnpublishedBase = "base.new";
+constexpr double kTrashIntervalS = 1;
 constexpr size_t kKeptBaseCount = 2;
 constexpr double kMaxBaseAgeIntervalCount = 2;  // Of backup_interval_s: one to wait, and one to take the next.
 
@@ -32,11 +37,30 @@ double get_completion_time_s(const fs::path& base) {
       .count();
 }
 
-// Must be used by one thread, with which its children end.
+// Returns once the child `pid`, if not 0, has exited, and sets it to 0.
+Status stop_child(pid_t& pid) {
+  if (pid == 0) return {};
+  if (is_child_running(pid)) FTA_TRY(signal_process(pid, {get_own_tag()}, SIGKILL));
+  while (is_child_running(pid)) sleep_for(0.001);
+  pid = 0;
+  return {};
+}
+
+// A base backup on its way from kUnpublishedBase to its final name.
+struct BaseAttempt {
+  pid_t pid = 0;                           // Of pg_basebackup.
+  bool is_copied = false;                  // pg_basebackup has succeeded.
+  std::optional<int64_t> publication_lsn;  // Answers wait for a backup node from here at the latest.
+  double retry_at_s = 0;
+};
+
+// Must be used by one thread, with which its children end. Answers wait for its stream after a failover, so no step
+// may take long.
 class BackupNode {
  public:
-  BackupNode(const ClusterConfig& config, const NodeConfig& node, const catalog_member::Members& members)
-      : config_(config), node_(node), members_(members) {}
+  BackupNode(const ClusterConfig& config, const NodeConfig& node, const catalog_member::Members& members,
+             const PrimaryWatcher& watcher)
+      : config_(config), node_(node), members_(members), watcher_(watcher) {}
 
   // Advances the backup, and returns its age and alarms.
   catalog::NodeReport poll_backup() {
@@ -46,6 +70,9 @@ class BackupNode {
       if (const Status status = advance_backup(); !status) report.alarms.push_back(status.error().message);
     } catch (const fs::filesystem_error& error) {
       report.alarms.emplace_back(error.what());
+    }
+    if (stream_failure_count_ >= kStreamFailureAlarmCount) {
+      report.alarms.emplace_back("the WAL stream fails repeatedly; the node's log has the cause");
     }
     if (base_failure_count_ > 0) {
       report.alarms.push_back(
@@ -59,128 +86,171 @@ class BackupNode {
     return report;
   }
 
+  // Answers can be waiting for the publication of a base backup.
+  double get_poll_interval_s() const { return attempt_.publication_lsn ? kPublicationPollIntervalS : kPollIntervalS; }
+
  private:
   void update_completion_time() {
-    const PathList chains = list_chains(node_.data_directory);
-    const PathList bases = chains.empty() ? PathList() : list_bases(chains.back());
-    completed_at_s_ = bases.empty() ? std::nullopt : std::optional(get_completion_time_s(bases.back()));
+    const fs::path base = find_newest_base(list_chains(node_.data_directory));
+    completed_at_s_ = base.empty() ? std::nullopt : std::optional(get_completion_time_s(base));
   }
 
   Status advance_backup() {
-    if (base_pid_ != 0 && !is_child_running(base_pid_)) FTA_TRY(finish_base());
-    const NodeConfig* primary = nullptr;
-    for (const auto& [name, state] : members_.get_states()) {
-      if (state.is_primary && (primary == nullptr || primary == primary_)) primary = members_.find_node(name);
+    collect_children();
+    const std::optional<Primary> primary = watcher_.find_primary();
+    if (!primary) return make_error(ErrorCode::unavailable, "the catalog has no primary");
+    // A lower term is a deposed primary's, unless the catalog was restored, which has ended the stream.
+    if (!session_ || session_->has_ended() || primary->term > session_->get_primary().term ||
+        (stream_pid_ == 0 && primary->node.name != session_->get_primary().node.name)) {
+      FTA_TRY(stop_children());
+      session_.emplace(config_, node_, members_, watcher_, *primary);
+      stream_failure_count_ = 0;
     }
-    if (primary == nullptr) return make_error(ErrorCode::unavailable, "the catalog has no primary");
-    if (std::exchange(primary_, primary) != primary) {
-      FTA_TRY(kill_processes({get_own_tag()}));
-      failure_count_ = stream_pid_ = 0;
-    }
-    if (base_pid_ != 0 && is_first_base_) return {};
-    if (stream_pid_ == 0 || !is_child_running(stream_pid_)) return start_stream();
-    if (get_monotonic_s() > stream_started_at_s_ + kStableStreamS) failure_count_ = 0;
+    if (stream_pid_ == 0) FTA_TRY(start_stream());
+    if (attempt_.is_copied) FTA_TRY(publish_base());
+    if (!is_confirming_ && FTA_TRY(try_make_restorable())) FTA_TRY(start_stream());
     return renew_base();
+  }
+
+  void collect_children() {
+    if (stream_pid_ != 0 && !is_child_running(stream_pid_)) {
+      stream_pid_ = 0;
+      ++stream_failure_count_;
+    }
+    if (stream_pid_ != 0 && get_monotonic_s() > stream_started_at_s_ + kStableStreamS) stream_failure_count_ = 0;
+    if (attempt_.pid == 0 || is_child_running(attempt_.pid)) return;
+    attempt_.pid = 0;
+    attempt_.is_copied = fs::exists(chain_ / kUnpublishedBase / "backup_manifest");
+    if (attempt_.is_copied) return;
+    ++base_failure_count_;
+    const double interval_s = list_bases(chain_).empty() ? kFirstBaseRetryIntervalS : kBaseRetryIntervalS;
+    attempt_.retry_at_s = get_monotonic_s() + std::min(config_.settings.backup_interval_s, interval_s);
   }
 
   std::string get_program(const char* name) const { return fs::path(config_.settings.postgresql_bin_directory) / name; }
 
-  std::vector<std::string> make_command(const char* program, std::vector<std::string> arguments) const {
-    auto parameters = catalog::make_connection_parameters(config_.settings, *primary_);
-    parameters.insert({{"user", "postgres"}, {"connect_timeout", "5"}});
+  Result<pid_t> start_client(const char* program, std::vector<std::string> arguments) const {
+    auto parameters = catalog::make_connection_parameters(config_.settings, session_->get_primary().node);
+    parameters.insert(
+        {{"user", "postgres"}, {"connect_timeout", "5"}, {"application_name", catalog_member::get_slot_name(node_)}});
     arguments.insert(arguments.begin(), {get_program(program), "--no-password", "--dbname",
                                          catalog::format_connection_string(parameters)});
-    return arguments;
+    return start_child(arguments);
   }
 
-  Status start_base(const PathList& existing_bases) {
-    is_first_base_ = existing_bases.empty();
-    base_ = prepare_next_entry(chain_, "base-", existing_bases);
-    base_pid_ =
-        FTA_TRY(start_child(make_command("pg_basebackup", {"--no-slot", "--checkpoint=fast", "--pgdata", base_})));
-    return {};
-  }
-
-  // Called when pg_basebackup has exited, for whatever reason.
-  Status finish_base() {
-    base_pid_ = 0;
-    ++base_failure_count_;  // Unless every step below succeeds.
-    base_retry_at_s_ = get_monotonic_s() + std::min(config_.settings.backup_interval_s, kBaseRetryIntervalS);
-    if (!fs::exists(base_ / "backup_manifest")) return {};
-    if (is_first_base_) FTA_TRY(finish_chain());
-    base_failure_count_ = 0;
-    spdlog::info("the base backup {} is complete", base_.string());
-    return {};
-  }
-
+  // Replaces the stream, if one runs.
   Status start_stream() {
-    if (std::exchange(stream_pid_, 0) != 0) ++failure_count_;
+    FTA_TRY(stop_child(stream_pid_));
+    FTA_TRY(session_->connect());
     // R7: a new or older catalog must not get into the backup.
     FTA_TRY(catalog::Membership::check_catalog(config_, node_, kCatalogTimeoutS));
-    if (list_chains(node_.data_directory).empty() || failure_count_ >= kMaxStreamFailureCount) return start_chain();
-    chain_ = list_chains(node_.data_directory).back();
-    const std::string slot_name = catalog_member::get_slot_name(node_);
-    const std::string sql = fmt::format(
-        "SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_name = '{0}';"
-        "SELECT pg_create_physical_replication_slot('{0}') WHERE '{0}' NOT IN (SELECT slot_name FROM "
-        "pg_replication_slots)",
-        slot_name);
-    const auto connection = FTA_TRY(catalog_member::connect_as_superuser(members_, *primary_));
-    FTA_TRY(connection->execute_sql(sql, {}, catalog::make_deadline_check(kCatalogTimeoutS)));
-    stream_pid_ = FTA_TRY(start_child(make_command(
-        "pg_receivewal", {"--synchronous", "--no-loop", "--slot", slot_name, "--directory", chain_ / "wal"})));
+    const bool has_base = !find_newest_base(list_chains(node_.data_directory)).empty();
+    FTA_TRY(session_->record_base_backup(has_base || attempt_.publication_lsn));
+    FTA_TRY(select_chain());
+    is_confirming_ = FTA_TRY(try_make_restorable());
+    FTA_TRY(is_confirming_ ? session_->create_slot() : session_->drop_slot());
+    std::vector<std::string> arguments = {"--synchronous", "--no-loop", "--directory", chain_ / "wal"};
+    if (is_confirming_) arguments.insert(arguments.end(), {"--slot", catalog_member::get_slot_name(node_)});
+    stream_pid_ = FTA_TRY(start_client("pg_receivewal", arguments));
     stream_started_at_s_ = get_monotonic_s();
-    spdlog::info("receiving the WAL of {} into {}", primary_->name, chain_.string());
+    spdlog::info("receiving the WAL of {} into {}, with is_confirming={}", session_->get_primary().node.name,
+                 chain_.string(), is_confirming_);
     return {};
   }
 
-  // Does not wait for the base backup, which never ends if the primary is paused. Earlier chains stay until an operator
-  // deletes them.
-  Status start_chain() {
-    FTA_TRY(kill_processes({get_own_tag()}));
-    chain_ = prepare_next_entry(node_.data_directory, "chain-", list_chains(node_.data_directory));
-    spdlog::info("starting {} with a base backup of {}", chain_.string(), primary_->name);
-    FTA_TRY(create_synced_directories(chain_ / "wal.new"));
-    return start_base({});
+  // Continues the last chain if it can. Earlier chains stay until an operator deletes them.
+  Status select_chain() {
+    const TimelineHistory history = FTA_TRY(session_->read_history());
+    if (const PathList chains = list_chains(node_.data_directory); !chains.empty()) {
+      chain_ = chains.back();
+      Status status = prepare_continuation(
+          chain_, history, [&](const Segment& segment) { return session_->read_segment_head(segment); });
+      if (status || status.error().code != ErrorCode::corrupt) return status;
+      spdlog::warn("{} cannot be continued: {}", chain_.string(), status.error().message);
+    }
+    FTA_TRY(stop_children());
+    // From another node's position, the chain can be linked even if that node is down.
+    const ServerPositions positions = FTA_TRY(session_->read_positions());
+    const int64_t lsn = positions.peer_lsn > 0 ? positions.peer_lsn : positions.flushed_lsn;
+    chain_ = FTA_TRY(create_chain(node_.data_directory, history.get_segment(get_last_segment_index(lsn))));
+    return {};
   }
 
-  Status finish_chain() {
-    // pg_receivewal starts with the last partial segment that it finds.
-    const fs::path segment = list_segments(base_).back();
-    FTA_TRY(replace_file(chain_ / "wal.new" / (segment.filename().string() + ".partial"), FTA_TRY(read_file(segment))));
-    FTA_TRY(rename_file(chain_ / "wal.new", chain_ / "wal"));
-    failure_count_ = 0;
-    return sync_directory(chain_);
+  // Links a chain without a base backup, if another node has confirmed all WAL that precedes it.
+  Result<bool> try_make_restorable() {
+    if (is_restorable(chain_)) return true;
+    const std::vector<SegmentFile> files = list_segment_files(chain_ / "wal");
+    if (files.empty() || FTA_TRY(session_->read_positions()).peer_lsn < files.front().segment.get_start_lsn())
+      return false;
+    FTA_TRY(mark_linked(chain_));
+    return true;
   }
 
   Status renew_base() {
-    if (base_pid_ != 0) return {};
-    const std::vector<fs::path> bases = list_bases(chain_);
-    if (bases.empty()) return make_error(ErrorCode::corrupt, "{} has no base backup", chain_.string());
-    if (bases.size() > kKeptBaseCount) {
-      fs::remove(bases[0] / "backup_manifest");
-      fs::remove_all(bases[0]);
-      FTA_TRY(
-          run_child({get_program("pg_archivecleanup"), chain_ / "wal", list_segments(bases[1]).front().filename()}));
+    if (attempt_.pid != 0 || attempt_.is_copied) return {};
+    const PathList bases = list_bases(chain_);
+    if (bases.size() > kKeptBaseCount) FTA_TRY(remove_oldest_base(bases));
+    const bool is_due = bases.empty() || std::abs(get_unix_time_s() - get_completion_time_s(bases.back())) >=
+                                             config_.settings.backup_interval_s;
+    if (!is_due || get_monotonic_s() < attempt_.retry_at_s) return {};
+    FTA_TRY(move_to_trash(chain_ / kUnpublishedBase, node_.data_directory));
+    attempt_.pid = FTA_TRY(
+        start_client("pg_basebackup", {"--no-slot", "--checkpoint=fast", "--pgdata", chain_ / kUnpublishedBase}));
+    return {};
+  }
+
+  Status remove_oldest_base(const PathList& bases) const {
+    FTA_TRY(move_to_trash(bases[0], node_.data_directory));
+    const int64_t first_index = FTA_TRY(read_base_range(bases[1])).start_lsn / kSegmentBytes;
+    for (const SegmentFile& file : list_segment_files(chain_ / "wal")) {
+      if (file.segment.index < first_index) FTA_TRY(move_to_trash(file.path, node_.data_directory));
     }
-    const double age_s = std::abs(get_unix_time_s() - get_completion_time_s(bases.back()));
-    if (age_s < config_.settings.backup_interval_s || get_monotonic_s() < base_retry_at_s_) return {};
-    return start_base(bases);
+    return {};
+  }
+
+  // Ends the stream, and gives up the base backup in progress.
+  Status stop_children() {
+    // Only the slower search by tag finds the process that pg_basebackup forks.
+    if (attempt_.pid != 0) FTA_TRY(kill_processes({get_own_tag()}));
+    attempt_ = {};
+    return stop_child(stream_pid_);
+  }
+
+  // A base backup counts once no failover can drop its WAL, answers wait for a backup node, and the chain has every
+  // commit that was acknowledged before they did.
+  Status publish_base() {
+    if (!attempt_.publication_lsn) {
+      // Answers must not start to wait for a stream that is far behind.
+      const BaseRange range = FTA_TRY(read_base_range(chain_ / kUnpublishedBase));
+      const std::vector<SegmentFile> files = list_segment_files(chain_ / "wal");
+      if (files.empty() || files.back().segment.index < get_last_segment_index(range.end_lsn)) return {};
+      FTA_TRY(session_->record_base_backup(true));
+      attempt_.publication_lsn = FTA_TRY(session_->read_positions()).flushed_lsn;
+    }
+    if (FTA_TRY(session_->read_positions()).own_lsn < *attempt_.publication_lsn) return {};
+    const fs::path base = get_next_entry(chain_, "base-", list_bases(chain_));
+    FTA_TRY(move_to_trash(base, node_.data_directory));
+    FTA_TRY(rename_file(chain_ / kUnpublishedBase, base));
+    attempt_ = {};
+    base_failure_count_ = 0;
+    spdlog::info("the base backup {} is complete", base.string());
+    return sync_directory(chain_);
   }
 
   const ClusterConfig& config_;
   const NodeConfig& node_;
   const catalog_member::Members& members_;
-  const NodeConfig* primary_ = nullptr;
+  const PrimaryWatcher& watcher_;
+  std::optional<PrimarySession> session_;
   fs::path chain_;
+
   pid_t stream_pid_ = 0;
+  bool is_confirming_ = false;  // The stream uses the replication slot.
   double stream_started_at_s_ = 0;
-  int failure_count_ = 0;  // Of the stream.
-  fs::path base_;          // The latest attempt.
-  pid_t base_pid_ = 0;
-  bool is_first_base_ = false;  // Of chain_, which is incomplete until then.
+  int stream_failure_count_ = 0;  // In a row.
+
+  BaseAttempt attempt_;
   int base_failure_count_ = 0;  // Since the last success.
-  double base_retry_at_s_ = 0;
   const double started_at_s_ = get_unix_time_s();
   std::optional<double> completed_at_s_;  // Of the newest base backup.
 };
@@ -219,7 +289,13 @@ Status run_backup_node(const fs::path& config_path, const std::string& name) {
       report = latest_report;
     });
   });
-  for (BackupNode backup(config, *node, members);; sleep_for(kPollIntervalS)) {
+  const std::jthread trash_thread = run_periodically(kTrashIntervalS, [&](const std::stop_token&) {
+    if (const Status status = empty_trash(node->data_directory); !status) spdlog::warn("{}", status.error().message);
+  });
+  PrimaryWatcher watcher(members);
+  watcher.wait_for_new_primary(catalog_member::kCallTimeoutS);
+  for (BackupNode backup(config, *node, members, watcher);;
+       watcher.wait_for_new_primary(backup.get_poll_interval_s())) {
     catalog::NodeReport report = backup.poll_backup();
     const std::lock_guard lock(mutex);
     for (const std::string& alarm : report.alarms) {

@@ -147,11 +147,9 @@ struct NodeConfig {
   int port = 0;                // HTTP, or PostgreSQL for a catalog member.
   std::string failure_domain;
   std::string data_directory;
-  std::string library;       // Tape servers only.
-  int drive_count = 0;       // Tape servers only. The drives are named NODE-drive-INDEX.
-  bool is_implicit = false;  // A backup node that the inventory does not list.
-  FTA_FIELDS(NodeConfig, name, role, host, listen_address, port, failure_domain, data_directory, library, drive_count,
-             is_implicit)
+  std::string library;  // Tape servers only.
+  int drive_count = 0;  // Tape servers only. The drives are named NODE-drive-INDEX.
+  FTA_FIELDS(NodeConfig, name, role, host, listen_address, port, failure_domain, data_directory, library, drive_count)
 };
 
 // A catalog member listens on NodeConfig::port plus each of these.

@@ -75,8 +75,8 @@ Status resume_node(const std::filesystem::path& directory, const std::string& na
 // Accepts the directory that is now at the path of the library or node `name` as its disk; see docs/disks.md.
 Status replace_disk(const std::filesystem::path& directory, const std::string& name);
 
-// Gives the empty, stopped member `name` the newest base backup and all WAL from `backup_directory`.
+// Gives the empty, stopped member `name` the newest base backup and all WAL from `backup_directories`.
 Status restore_catalog(const std::filesystem::path& directory, const std::string& name,
-                       const std::filesystem::path& backup_directory);
+                       const std::vector<std::filesystem::path>& backup_directories);
 
 }  // namespace fta::launcher

@@ -15,7 +15,7 @@ namespace {
 
 struct Arguments : UpOptions {
   std::string node_name;
-  std::filesystem::path backup_directory;
+  std::vector<std::filesystem::path> backup_directories;
   ClearHaltOptions halt;
   bool is_json = false;
 };
@@ -118,10 +118,13 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
       ->required();
   CLI::App* restore = add_directory_option(
       add_command("restore-catalog", "Fill an empty catalog member from a backup", [](Arguments& options) {
-        return restore_catalog(options.directory, options.node_name, options.backup_directory);
+        return restore_catalog(options.directory, options.node_name, options.backup_directories);
       }));
   restore->add_option("NAME", arguments->node_name, "A catalog member of this machine that is down")->required();
-  restore->add_option("--from", arguments->backup_directory, "A backup node's data directory, or one of its chains")
+  restore
+      ->add_option("--from", arguments->backup_directories,
+                   "A backup node's data directory, or one of its chains; repeatable")
+      ->allow_extra_args(false)
       ->required();
   CLI::App* halt =
       add_directory_option(add_command("clear-halt", "Let the nodes start again after a halt",

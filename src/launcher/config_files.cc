@@ -199,7 +199,7 @@ Status add_implicit_backup_nodes(std::vector<InventoryHost> hosts, const std::st
     };
     while (std::ranges::any_of(plan.config.nodes, has_port)) ++port;
     const std::string name = host.name.substr(0, kMaxNameLength - kSuffix.size()).append(kSuffix);
-    plan.config.nodes.emplace_back(FTA_TRY(make_node(host, {Role::backup, name}, port))).is_implicit = true;
+    plan.config.nodes.push_back(FTA_TRY(make_node(host, {Role::backup, name}, port)));
     if (host.name == host_name) plan.node_names.push_back(name);
   }
   return {};
@@ -229,11 +229,14 @@ Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::st
   const bool has_implicit_backups =
       inventory.hosts.size() > 1 && std::ranges::none_of(inventory.hosts, has_backup_node);
   if (has_implicit_backups) {
-    // The file is read again over different defaults. Synchronous nodes would stop an existing cluster's commits until
-    // their machines had restarted and taken a base backup.
+    // The file is read again over different defaults. One failure domain gets only one backup node, which must not
+    // become a single point of failure.
+    std::set<std::string> domains;
+    for (const InventoryHost& host : inventory.hosts) domains.insert(get_value_or(host.failure_domain, host.name));
+    const bool has_several_backups = domains.size() > 1 && inventory.settings.backup_nodes != 1;
     inventory = {};
     inventory.settings.backup_nodes = kDefaultBackupNodeCount;
-    inventory.settings.backup_is_synchronous = false;
+    inventory.settings.backup_is_synchronous = has_several_backups;
     FTA_TRY(read_toml_file(path, inventory));
   }
   const std::filesystem::path base_directory = std::filesystem::absolute(path).parent_path();

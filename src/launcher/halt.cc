@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "backup/backup_directory.h"
 #include "buffer/replica_store.h"
 #include "catalog_member/postgresql.h"
 #include "common/random.h"
@@ -53,6 +54,7 @@ class Acceptance {
     int64_t seen_incarnation = 0;
     for (const NodeStatus& node : host_.get_status().nodes) {
       if (node.role == Role::buffer) FTA_TRY(quarantine_replicas(node));
+      if (node.role == Role::backup) FTA_TRY(supersede_chains(node));
       if (!fs::exists(get_state_path(node))) continue;
       const json::value state = FTA_TRY(parse_json(FTA_TRY(read_file(get_state_path(node)))));
       if (const auto* incarnation = state.as_object().if_contains("incarnation")) {
@@ -87,6 +89,14 @@ class Acceptance {
       FTA_TRY(rename_file(path, directory / path.filename()));
     }
     return sync_directory(directory);
+  }
+
+  // Their WAL can hold the lost commits, and must not be merged with that of the accepted catalog.
+  Status supersede_chains(const NodeStatus& node) const {
+    if (!fs::exists(node.data_directory)) return {};  // It has never been started.
+    const fs::path directory = fs::path(node.data_directory) / "superseded" / run_id_;
+    fmt::print("move the chains of {} to {}: it starts a new one\n", node.name, directory.string());
+    return is_dry_run_ ? Status() : backup::move_chains(node.data_directory, directory);
   }
 
   Status quarantine_replicas(const NodeStatus& node) {

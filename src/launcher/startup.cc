@@ -4,6 +4,7 @@
 #include <boost/algorithm/string.hpp>
 #include <cmath>
 
+#include "backup/backup_directory.h"
 #include "catalog_member/members.h"
 #include "catalog_member/postgresql.h"
 #include "common/clock.h"
@@ -113,6 +114,12 @@ std::string read_log_excerpt(const NodeStatus& node) {
   return fmt::format("{} ends with:\n{}", node.log_path, boost::trim_copy(text));
 }
 
+bool has_base_backup(const NodeConfig& node) {
+  if (!std::filesystem::exists(node.data_directory)) return false;
+  const backup::PathList chains = backup::list_chains(node.data_directory);
+  return !chains.empty() && !backup::list_bases(chains.back()).empty();
+}
+
 class Startup {
  public:
   Startup(Host& host, auth::Secrets secrets, std::vector<int> port_descriptors)
@@ -137,13 +144,14 @@ class Startup {
       if (node.role == Role::catalog || node.role == Role::backup || options.is_catalog_only) continue;
       FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_node(node, options); }));
     }
-    if (options.waits_for_other_hosts) {
-      return wait_for(host_.get_config().settings.start_timeout_s, [&] {
-        return check_catalog(true).and_then([&] { return options.is_catalog_only ? Status() : check_backup_nodes(); });
-      });
-    }
-    // Until the standbys have caught up, the catalog cannot fail over. A long clone must not fail the start, though.
-    const Status redundancy = wait_for(kCatchUpTimeoutS, [&] { return check_catalog(true); });
+    const auto check_redundancy = [&] {
+      return check_catalog(true).and_then(
+          [&] { return options.is_catalog_only ? Status() : check_backup_nodes(options); });
+    };
+    if (options.waits_for_other_hosts) return wait_for(host_.get_config().settings.start_timeout_s, check_redundancy);
+    // Until the standbys have caught up, the catalog cannot fail over. A long clone or base backup must not fail the
+    // start, though.
+    const Status redundancy = wait_for(kCatchUpTimeoutS, check_redundancy);
     return redundancy || redundancy.error().code == ErrorCode::timeout ? Status() : redundancy;
   }
 
@@ -224,12 +232,12 @@ class Startup {
     return make_error(ErrorCode::unavailable, "the catalog still has other members");
   }
 
-  Status check_backup_nodes() const {
+  Status check_backup_nodes(const UpOptions& options) const {
     const auto states = members_.get_states();
     const auto primary = std::ranges::find_if(states, [](const auto& entry) { return entry.second.is_primary; });
     if (primary == states.end()) return make_error(ErrorCode::unavailable, "the catalog has no primary");
     for (const NodeConfig& node : members_.get_backup_nodes()) {
-      if (node.is_implicit) continue;  // During a rolling upgrade, its host can still lack it.
+      if (!options.waits_for_other_hosts && !host_.read_disk_alarm(node.name).empty()) continue;
       const std::string sql = fmt::format(
           "SELECT state FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid WHERE slot_name = '{}'",
           catalog_member::get_slot_name(node));
@@ -238,6 +246,9 @@ class Startup {
       if (FTA_TRY(connection->execute_sql(sql, {}, catalog::make_deadline_check(catalog_member::kQueryTimeoutS))) !=
           "streaming") {
         return make_error(ErrorCode::unavailable, "backup node {} does not stream the current WAL", node.name);
+      }
+      if (host_.find_node(node.name) && !has_base_backup(node)) {
+        return make_error(ErrorCode::unavailable, "backup node {} has no base backup yet", node.name);
       }
     }
     return {};

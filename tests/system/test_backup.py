@@ -1,64 +1,22 @@
 """The catalog's backup, its restore, and the end of a halt."""
 
-import itertools
 import os
 import pathlib
 import shutil
 import signal
-import threading
 
 import pytest
 import requests
 
-from catalog_harness import signal_processes
+from backup_harness import Workload, destroy_catalog, restore_catalog
+from catalog_harness import MEMBERS, signal_processes
 from harness import wait_until
-
-MEMBERS = [f"catalog-{index}" for index in range(3)]
-
-
-class Workload:
-    """Writes files and deletes every third one, and records what was acknowledged."""
-
-    def __init__(self, cluster):
-        self.cluster, self.contents, self.deleted_paths = cluster, {}, []
-        self.stop_event = threading.Event()
-        self.threads = [threading.Thread(target=self.run_client, args=[index], daemon=True) for index in range(3)]
-        for thread in self.threads:
-            thread.start()
-
-    def run_client(self, client_index):
-        for index in itertools.takewhile(lambda _: not self.stop_event.wait(0.02), itertools.count()):
-            path, content = f"/client-{client_index}/{index}", os.urandom(2000)
-            try:
-                if self.cluster.put(path, content, endpoint=client_index).status_code != 201:
-                    continue
-                if index % 3:
-                    self.contents[path] = content
-                elif self.cluster.delete(path, endpoint=client_index).status_code == 204:
-                    self.deleted_paths.append(path)
-            except requests.RequestException:
-                pass  # Either outcome is correct.
-
-    def wait_for_progress(self):
-        expected_count = len(self.deleted_paths) + 10
-        wait_until(lambda: len(self.deleted_paths) >= expected_count, description="acknowledged deletes")
-
-
-def destroy_catalog(cluster):
-    for name in MEMBERS:
-        cluster.kill(name)
-        shutil.rmtree(cluster.get_data_directory(name))
-
-
-def restore_catalog(cluster, backup_directory):
-    cluster.run_fta("cluster", "restore-catalog", "catalog-1", "--from", backup_directory)
 
 
 @pytest.mark.settings(backup_nodes=1, backup_interval_s=8)
 def test_restore_after_the_loss_of_all_members_keeps_every_acknowledged_change(cluster):
     backup_directory = cluster.get_data_directory("backup-0")
-    workload = Workload(cluster)
-    try:
+    with Workload(cluster) as workload:
         workload.wait_for_progress()
         wait_until(lambda: list(backup_directory.glob("chain-*/base-*1/backup_manifest")), description="a second base")
         cluster.kill(cluster.wait_for_leader("catalog"))
@@ -72,20 +30,13 @@ def test_restore_after_the_loss_of_all_members_keeps_every_acknowledged_change(c
         restore_catalog(cluster, backup_directory)
         cluster.up()
         workload.wait_for_progress()
-    finally:
-        workload.stop_event.set()
-    for thread in workload.threads:
-        thread.join()
-    assert {path: cluster.read_file(path) for path in workload.contents} == workload.contents
-    assert {cluster.get(path).status_code for path in workload.deleted_paths} == {404}
-    cluster.wait_until_archived(list(workload.contents))
-    cluster.check_audit()
+    workload.check_acknowledged_changes()
 
 
 @pytest.mark.settings(backup_nodes=2)
 def test_backup_node_that_cannot_continue_its_wal_starts_a_new_chain(cluster):
     backup_directory = cluster.get_data_directory("backup-1")
-    wait_until(lambda: list(backup_directory.glob("chain-*/wal")), description="the first chain")
+    wait_until(lambda: list(backup_directory.glob("chain-*/base-*")), description="the first chain")
     cluster.kill("backup-1")
     cluster.write_file("/absent", b"absent")
     segment = max(backup_directory.glob("chain-*/wal/*.partial"))
@@ -94,6 +45,7 @@ def test_backup_node_that_cannot_continue_its_wal_starts_a_new_chain(cluster):
     cluster.kill("backup-0")
     cluster.write_file("/present", b"present")
     assert len(list(backup_directory.glob("chain-*/wal"))) == 2
+    wait_until(lambda: list(backup_directory.glob("chain-*1/base-*")), description="the new chain's base backup")
     cluster.kill("backup-1")
     destroy_catalog(cluster)
     restore_catalog(cluster, backup_directory)
@@ -112,7 +64,7 @@ def test_first_base_backup_moves_from_a_paused_primary_to_the_next(cluster):
     cluster.start("backup-0")
     wait_until(lambda: cluster.query_catalog("SELECT 1 FROM pg_stat_progress_basebackup"), description="a base backup")
     cluster.pause(primary)
-    wait_until(lambda: list(backup_directory.glob("chain-*/wal")), description="a chain from the next primary")
+    wait_until(lambda: list(backup_directory.glob("chain-*/base-*")), description="a base from the next primary")
     cluster.write_file("/file", b"content")
     cluster.kill("backup-0")
     destroy_catalog(cluster)
