@@ -8,16 +8,25 @@ on one machine, repeat its name.
 import argparse
 
 FIRST_PORT = 7400
+PORTS_PER_HOST = 10
 
 
-def format_host(address: str, used_addresses: list[str], nodes: list[str], tape_count: int = 0) -> str:
-    """An address that is in `used_addresses` already gets another name and other ports."""
-    index = used_addresses.count(address)
-    used_addresses.append(address)
-    name = f"{address}-{index}" if index else address
-    text = f'\n[[hosts]]\nname = "{name}"\nlisten_address = "0.0.0.0"\nnodes = [{", ".join(nodes)}]\n'
-    text += f'address = "{address}"\nfirst_port = {FIRST_PORT + 10 + 2 * index}\n' if index else ""
-    return text + (f"libraries = [{{tapes = {tape_count}}}]\n" if tape_count else "")
+class HostPrinter:
+    def __init__(self, directory: str) -> None:
+        self.directory = directory
+        self.addresses: list[str] = []
+
+    def print_host(self, address: str, nodes: list[str], tape_count: int = 0) -> None:
+        """A repeated address gets another name, another directory and other ports."""
+        index = self.addresses.count(address)
+        self.addresses.append(address)
+        suffix = f"-{index}" if index else ""
+        print(f'\n[[hosts]]\nname = "{address}{suffix}"\nlisten_address = "0.0.0.0"\nnodes = [{", ".join(nodes)}]')
+        if index:
+            print(f'address = "{address}"\ndirectory = "{self.directory}{suffix}"')
+            print(f"first_port = {FIRST_PORT + PORTS_PER_HOST * index}")
+        if tape_count:
+            print(f"libraries = [{{tapes = {tape_count}}}]")
 
 
 def main() -> None:
@@ -32,18 +41,18 @@ def main() -> None:
     parser.add_argument("--setting", action="append", default=[], help="a line of TOML for [settings]")
     parser.add_argument("--schedulers", type=int, default=2)
     options = parser.parse_args()
-    used_addresses: list[str] = []
+    printer = HostPrinter(options.directory)
     print(f'directory = "{options.directory}"\nsecrets_directory = "{options.secrets_directory}"\n')
     print("\n".join(["[settings]", "allow_plaintext = true", *options.setting]))
     for index, name in enumerate(reversed(options.catalog_hosts)):
         nodes = ['{role = "catalog"}'] + ['{role = "scheduler"}'] * (index < options.schedulers)
-        print(format_host(name, used_addresses, nodes), end="")
+        printer.print_host(name, nodes)
     for index, name in enumerate(options.worker_hosts):
         drive_count = len(range(index, options.drives, len(options.worker_hosts)))
         nodes = ['{role = "buffer"}', f'{{role = "tape", drives = {drive_count}}}']
-        print(format_host(name, used_addresses, nodes, options.tapes), end="")
+        printer.print_host(name, nodes, options.tapes)
     for name in options.buffer_hosts:
-        print(format_host(name, used_addresses, ['{role = "buffer"}']), end="")
+        printer.print_host(name, ['{role = "buffer"}'])
 
 
 if __name__ == "__main__":
