@@ -8,7 +8,7 @@ import urllib.parse
 import uuid
 from collections.abc import Mapping
 
-RETRYABLE_STATUSES = (503, 504)
+RETRYABLE_STATUSES = (503, 504, 507)
 RETRY_DELAY_S = 0.2
 
 
