@@ -16,6 +16,7 @@ constexpr double kCandidateMessageIntervalS = 0.005;  // Its confirmation needs 
 constexpr double kTickIntervalS = 0.025;
 constexpr double kMaxTimeStepS = 0.1;  // A longer gap means that this process did not run.
 constexpr double kProbeIntervalS = 1;
+constexpr double kProbeGapS = 3;
 
 // The message makes the commit wait for a quorum (R1). The position is read in a later transaction.
 constexpr const char* kProbeSql =
@@ -198,6 +199,7 @@ void ElectionRunner::commit_probes(const std::stop_token& stop) {
     if (!lsn) sleep_for(kMessageIntervalS, stop);
     lock.lock();
     if (!lsn) continue;
+    if (get_monotonic_s() > committed_at_s_ + kProbeGapS) committing_since_s_ = get_monotonic_s();
     committed_at_s_ = get_monotonic_s();
     election_.record_probe_commit(*ticket, std::stoll(*lsn));
     ++change_count_;
@@ -210,6 +212,10 @@ Order ElectionRunner::wait_for_order(int64_t known_id, double timeout_s, const s
   if (timeout_s > 0)
     changed_.wait_for(lock, stop, Seconds(timeout_s), [&] { return election_.get_order().id != known_id; });
   return election_.get_order();
+}
+
+double ElectionRunner::get_committing_duration_s() const {
+  return get_monotonic_s() > committed_at_s_ + kProbeGapS ? 0 : get_monotonic_s() - committing_since_s_;
 }
 
 bool ElectionRunner::has_recent_commit() const {

@@ -59,6 +59,8 @@ class ElectionRunner {
 
   // False for a primary that has been paused, even before it learns of its successor.
   bool has_recent_commit() const;
+  // For how long probes have committed without a gap.
+  double get_committing_duration_s() const;
 
  private:
   struct StateFile;
@@ -79,6 +81,7 @@ class ElectionRunner {
   const MemberDirectory& directory_;
   std::function<void(const ElectionStatus&)> on_change_;
   std::atomic<int64_t> primary_term_ = 0;  // Zero unless this member is the primary.
+  std::atomic<double> committing_since_s_ = 0;
   std::atomic<double> committed_at_s_ = 0;
 
   std::mutex mutex_;

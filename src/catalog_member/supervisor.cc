@@ -129,7 +129,9 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
 
 void Supervisor::report_state(const ExecutorState& state) {
   ServerState server = state.server;
-  server.is_stalled = catalog_server_->get_stall_s() > Election::kResignTimeoutS;
+  // A server that only waits for a quorum, as during a clone, has not stalled.
+  server.is_stalled =
+      std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS;
   server.is_verified = verifier_.get_state().is_verified;
   runner_->update_election([&](Election& election) { election.record_server_state(server); });
   {
