@@ -102,6 +102,9 @@ struct BufferNode::Parts {
                         exchange.set_io_timeout(io_timeout_s);
                         return receive_replica(local, assemblers, exchange);
                       });
+    context.add_route(
+        "PUT", kReplicaRangePath, auth::Permission::internal,
+        [this](http::Exchange& exchange, const auth::Principal&) { return receive_range(assemblers, exchange); });
     context.add_route("PUT", kReplicaHoldPath, auth::Permission::internal,
                       [this, io_timeout_s](http::Exchange& exchange, const auth::Principal&) {
                         exchange.set_io_timeout(io_timeout_s);
@@ -122,7 +125,7 @@ struct BufferNode::Parts {
                                                               .Register(context.metrics);
   std::map<std::string, prometheus::Gauge*> gauges;  // Of the heartbeat thread.
   LocalReplicas local;
-  StripeAssemblers assemblers;
+  RangeAssemblers assemblers;
   ReplicaClient client;
   HealthMonitor health;
   HotFiles hot_files;

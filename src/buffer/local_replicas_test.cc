@@ -192,11 +192,23 @@ TEST_F(LocalReplicasTest, FollowsAReplicaThatIsBeingWritten) {
   EXPECT_TRUE(first_part + read_content(reader).value() == content.substr(5));
 }
 
+TEST_F(LocalReplicasTest, AssemblesRangesThatArriveOutOfOrder) {
+  const std::string content = make_content(3 * kSinkRangeBytes - 1);
+  RangeAssembler assembler(local.open_sink({.key = {ReplicaId{1}, kFileId}, .size = content.size()}).value());
+  EXPECT_FALSE(assembler.add_range(kSinkWindowBytes, "beyond the window"));
+  for (const int64_t offset : {2 * kSinkRangeBytes, int64_t{0}, kSinkRangeBytes}) {
+    ASSERT_TRUE(assembler.add_range(offset, content.substr(offset, kSinkRangeBytes)));
+  }
+  ASSERT_TRUE(assembler.finish());
+  EXPECT_TRUE(read_replica(1, content) == content);
+}
+
 class PeersTest : public LocalReplicasTest {
  protected:
   Status handle_request(http::Exchange& exchange) {
     while (is_paused && sleep_for(0.01, exchange.get_stop_token())) {
     }
+    if (exchange.get_request().path == kReplicaRangePath) return receive_range(assemblers, exchange);
     if (exchange.get_request().path == kReplicaHoldPath) return hold_replica(local, exchange);
     if (exchange.get_request().path != kReplicaPath) return exchange.send_response({});
     return exchange.get_request().method == "PUT" ? receive_replica(local, assemblers, exchange)
@@ -204,7 +216,7 @@ class PeersTest : public LocalReplicasTest {
   }
 
   std::atomic<bool> is_paused = false;
-  StripeAssemblers assemblers;
+  RangeAssemblers assemblers;
   const std::unique_ptr<http::Server> server =
       *http::Server::start({}, std::bind_front(&PeersTest::handle_request, this));
   const NodeId node_id{1};
@@ -224,12 +236,12 @@ TEST_F(PeersTest, StoresAndReadsAReplicaOfUnknownSize) {
   EXPECT_EQ(*read_content(*reader), content.substr(5, 700'000));
 }
 
-TEST_F(PeersTest, StoresAStripedReplicaOfAnySize) {
+TEST_F(PeersTest, StoresAReplicaOfAnySizeAsRanges) {
   int64_t id = 0;
-  for (const int64_t size : {int64_t{1}, kStripeBytes, 3 * kStripeBytes, 3 * kStripeBytes + 1, 8 * kStripeBytes - 1}) {
+  for (const int64_t size : {int64_t{1}, kSinkRangeBytes, kSinkRangeBytes + 1, 5 * kSinkRangeBytes - 1}) {
     const std::string content = make_content(size);
     const auto sink =
-        peers.open_sink(node_id, url, {.key = {ReplicaId{++id}, kFileId}, .size = size, .stream_count = 3}).value();
+        peers.open_sink(node_id, url, {.key = {ReplicaId{++id}, kFileId}, .size = size, .has_ranges = true}).value();
     for (int64_t offset = 0; offset < size; offset += 100'000)
       ASSERT_TRUE(sink->write(content.substr(offset, 100'000)));
     ASSERT_TRUE(sink->finish());
@@ -237,17 +249,18 @@ TEST_F(PeersTest, StoresAStripedReplicaOfAnySize) {
   }
 }
 
-TEST_F(PeersTest, AnAbandonedStripedSinkReleasesItsReservation) {
+TEST_F(PeersTest, AnAbandonedParallelSinkReleasesItsReservation) {
   std::atomic<bool> should_abandon = false;
-  const auto sink = peers
-                        .open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}, .size = kCapacity, .stream_count = 3},
-                                   [&] { return should_abandon.load(); })
-                        .value();
-  ASSERT_TRUE(sink->write(make_content(1'000'000)));
+  const auto sink =
+      peers
+          .open_sink(node_id, url, {.key = {ReplicaId{1}, kFileId}, .size = kCapacity, .has_ranges = true},
+                     [&] { return should_abandon.load(); })
+          .value();
+  ASSERT_TRUE(sink->write(make_content(kSinkRangeBytes)));
   should_abandon = true;
   EXPECT_TRUE(http::wait_until([&] { return local.table.get_report().ingest_bytes == 0; }));
   EXPECT_TRUE(prober.is_reachable(url));
-  EXPECT_EQ(sink->write("x").error().code, ErrorCode::cancelled);
+  EXPECT_EQ(sink->write(make_content(kSinkRangeBytes)).error().code, ErrorCode::cancelled);
 }
 
 TEST_F(PeersTest, AHoldPreventsEviction) {

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "buffer/striped_sink.h"
+#include "buffer/parallel_sink.h"
+#include "buffer/replica_file.h"
 #include "node/addressing.h"
 
 namespace fta::buffer {
@@ -71,10 +72,11 @@ class Peers::Sink final : public ReplicaSink {
       : connection_(peers, url, should_abandon), is_bulk_(is_bulk) {}
 
   template <class Request>
-  Status open(NodeId node_id, const char* path, const Request& request, std::optional<int64_t> content_length) {
+  Status open(NodeId node_id, const char* path, const Request& request, std::optional<int64_t> content_length,
+              bool expect_continue = true) {
     FTA_TRY(connection_.open(node_id, "PUT", path, request,
                              [&](const http::Client& client, const http::ClientRequest& head) {
-                               return client.open_upload(head, content_length);
+                               return client.open_upload(head, content_length, expect_continue);
                              }));
     if (FTA_TRY(connection_.run_operation([&] { return connection_.stream->await_continue(); }))) return {};
     return connection_.read_refusal();
@@ -135,16 +137,19 @@ class Peers::Reader final : public ReplicaReader {
   const std::unique_ptr<char[]> buffer_;
 };
 
-Result<std::unique_ptr<ReplicaSink>> Peers::open_sink(NodeId node_id, const std::string& url, SinkRequest request,
-                                                      const AbandonCheck& should_abandon) {
-  std::vector<std::unique_ptr<ReplicaSink>> streams;
-  for (; request.stream_index < request.stream_count; ++request.stream_index) {
-    auto sink = std::make_unique<Sink>(*this, url, request.is_bulk(), should_abandon);
-    FTA_TRY(sink->open(node_id, kReplicaPath, request, get_stream_length(request)));
-    streams.push_back(std::move(sink));
-  }
-  if (streams.size() == 1) return std::move(streams.front());
-  return std::make_unique<StripedSink>(std::move(streams));
+Result<std::unique_ptr<ReplicaSink>> Peers::open_sink(NodeId node_id, const std::string& url,
+                                                      const SinkRequest& request, const AbandonCheck& should_abandon) {
+  auto sink = std::make_unique<Sink>(*this, url, request.is_bulk(), should_abandon);
+  FTA_TRY(sink->open(node_id, kReplicaPath, request, request.has_ranges ? std::nullopt : request.size));
+  if (!request.has_ranges) return sink;
+  const auto send_range = [=, this](int64_t offset, std::string_view data, const AbandonCheck& is_cancelled) -> Status {
+    Sink range(*this, url, true, [&] { return is_cancelled() || (should_abandon && should_abandon()); });
+    FTA_TRY(range.open(node_id, kReplicaRangePath, RangeRequest{request.key.replica_id, offset}, data.size(), false));
+    FTA_TRY(range.write(data));
+    FTA_TRY(range.finish());
+    return {};
+  };
+  return std::make_unique<ParallelSink>(std::move(sink), send_range);
 }
 
 Result<std::unique_ptr<ReplicaReader>> Peers::open_reader(NodeId node_id, const std::string& url,

@@ -10,8 +10,8 @@ class Peers {
  public:
   Peers(const http::Client& client, Prober& prober) : client_(client), prober_(prober) {}
 
-  // Opens request.stream_count connections, and returns once the node has reserved the space.
-  Result<std::unique_ptr<ReplicaSink>> open_sink(NodeId node_id, const std::string& url, SinkRequest request,
+  // Returns once the node has reserved the space.
+  Result<std::unique_ptr<ReplicaSink>> open_sink(NodeId node_id, const std::string& url, const SinkRequest& request,
                                                  const AbandonCheck& should_abandon = {});
   Result<std::unique_ptr<ReplicaReader>> open_reader(NodeId node_id, const std::string& url, const ReadRequest& request,
                                                      const AbandonCheck& should_abandon = {});

@@ -9,8 +9,7 @@ using catalog::NodeInfo;
 using catalog::ReplicaLocation;
 
 constexpr size_t kObservedNodeCount = 3;
-constexpr int64_t kMinStripedBytes = 64 << 20;
-constexpr int kStripedStreamCount = 8;
+constexpr int64_t kMinParallelWriteBytes = 64 << 20;  // A drive has several smaller files in flight.
 
 bool is_member(const catalog::Membership& membership, const std::string& url) {
   return std::ranges::any_of(membership.get_nodes()->nodes,
@@ -85,7 +84,7 @@ Result<PlacedSink> ReplicaRouter::place_sink(const PlacementRequest& placement, 
   PlacedSink placed;
   FTA_TRY(place_replicas(context_.membership.get_nodes()->nodes, placement, [&](const NodeInfo& node) -> Status {
     request.key.replica_id = context_.membership.get_id_generator().generate_id<ReplicaId>();
-    request.stream_count = request.size >= kMinStripedBytes && !is_colocated(node) ? kStripedStreamCount : 1;
+    request.has_ranges = request.size >= kMinParallelWriteBytes && !is_colocated(node);
     const auto should_leave = [this, placement, should_abandon, node_id = node.node_id, was_slow = is_slow(node)] {
       return (should_abandon && should_abandon()) ||
              (!was_slow && is_slow(node_id) && has_fast_node(context_.membership.get_nodes()->nodes, placement));
@@ -105,7 +104,8 @@ bool ReplicaRouter::is_slow(NodeId node_id) const {
 Distance ReplicaRouter::get_distance(NodeId node_id) const {
   const auto list = context_.membership.get_nodes();
   const NodeInfo* node = find_node(*list, node_id);
-  if (node == nullptr || !prober_.is_reachable(node->url)) return Distance::unreachable;
+  if (node == nullptr) return Distance::cluster;  // It has just joined.
+  if (!prober_.is_reachable(node->url)) return Distance::unreachable;
   if (is_slow(*node)) return Distance::slow;
   if (is_local(node_id)) return Distance::process;
   if (is_colocated(*node)) return Distance::machine;

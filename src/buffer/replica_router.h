@@ -31,8 +31,8 @@ class ReplicaRouter {
   // The request for one replica, preferably on this machine.
   PlacementRequest make_placement(SpaceClass space_class, int64_t size) const;
 
-  // Chooses a node for one replica, with the errors of place_replicas. It generates the replica's id, and stripes a
-  // large file. The sink is also abandoned if its node turns slow while a better one exists.
+  // Chooses a node for one replica, with the errors of place_replicas. It generates the replica's id, and sends a
+  // large file as parallel ranges. The sink is also abandoned if its node turns slow while a better one exists.
   Result<PlacedSink> place_sink(const PlacementRequest& placement, SinkRequest request,
                                 const AbandonCheck& should_abandon = {});
 

@@ -8,39 +8,23 @@ Result<Request> parse_request(const http::Exchange& exchange) {
   return parse_json<Request>(exchange.get_request().headers.get(kRequestHeader));
 }
 
-Status receive_stripes(StripeAssembler& assembler, const SinkRequest& request, http::Exchange& exchange) {
-  FTA_TRY(exchange.accept_body());
-  const int64_t size = request.size.value_or(0);
-  const auto buffer = std::make_unique_for_overwrite<char[]>(kStripeBytes);
-  for (int64_t offset = request.stream_index * kStripeBytes; offset < size;) {
-    const size_t max_bytes = std::min(kStripeBytes - offset % kStripeBytes, size - offset);
-    const std::string_view part(buffer.get(), FTA_TRY(exchange.read_batch({buffer.get(), max_bytes})));
-    FTA_TRY(assembler.write_at(offset, part, exchange.get_stop_token()));
-    offset += std::ssize(part);
-    if (offset % kStripeBytes == 0) offset += (request.stream_count - 1) * kStripeBytes;
-  }
+// For a request whose body only keeps it from the idle timeout.
+Status wait_for_end_of_body(http::Exchange& exchange) {
+  std::array<char, 256> ignored{};
+  for (size_t byte_count = 1; byte_count > 0;) byte_count = FTA_TRY(exchange.read_some(ignored));
   return {};
-}
-
-Status receive_striped_stream(LocalReplicas& local, StripeAssemblers& assemblers, const SinkRequest& request,
-                              http::Exchange& exchange) {
-  if (!request.size || request.stream_index < 0 || request.stream_index >= request.stream_count ||
-      exchange.get_request().content_length != get_stream_length(request)) {
-    return make_error(ErrorCode::invalid_argument, "size, stream_index, stream_count and Content-Length disagree");
-  }
-  const auto assembler = FTA_TRY(assemblers.attach_stream(local, request));
-  if (const Status status = receive_stripes(*assembler, request, exchange); !status) {
-    assembler->abort_replica(status.error());
-  }
-  return exchange.respond_json(FTA_TRY(assembler->wait_for_outcome(exchange.get_stop_token())));
 }
 
 }  // namespace
 
-Status receive_replica(LocalReplicas& local, StripeAssemblers& assemblers, http::Exchange& exchange) {
+Status receive_replica(LocalReplicas& local, RangeAssemblers& assemblers, http::Exchange& exchange) {
   const SinkRequest request = FTA_TRY(parse_request<SinkRequest>(exchange));
-  if (request.stream_count != 1) return receive_striped_stream(local, assemblers, request, exchange);
-  const auto sink = FTA_TRY(local.open_sink(request));
+  auto sink = FTA_TRY(local.open_sink(request));
+  if (request.has_ranges) {
+    const auto assembler = assemblers.add_replica(request.key.replica_id, std::move(sink));
+    FTA_TRY(wait_for_end_of_body(exchange));
+    return exchange.respond_json(FTA_TRY(assembler->finish()));
+  }
   FTA_TRY(exchange.accept_body());
   const size_t buffer_bytes = std::min(request.size.value_or(kBlockPayloadBytes), kBlockPayloadBytes);
   const auto buffer = std::make_unique_for_overwrite<char[]>(buffer_bytes);
@@ -48,6 +32,19 @@ Status receive_replica(LocalReplicas& local, StripeAssemblers& assemblers, http:
     FTA_TRY(sink->write({buffer.get(), byte_count}));
   }
   return exchange.respond_json(FTA_TRY(sink->finish()));
+}
+
+Status receive_range(RangeAssemblers& assemblers, http::Exchange& exchange) {
+  const RangeRequest request = FTA_TRY(parse_request<RangeRequest>(exchange));
+  const int64_t length = exchange.get_request().content_length.value_or(0);
+  if (length <= 0 || length > kSinkRangeBytes) {
+    return make_error(ErrorCode::invalid_argument, "Content-Length of a range must be 1 to {}", kSinkRangeBytes);
+  }
+  std::string data(length, '\0');
+  for (size_t size = 0; size < data.size();) size += FTA_TRY(exchange.read_some(std::span(data).subspan(size)));
+  const auto assembler = FTA_TRY(assemblers.find_replica(request.replica_id));
+  FTA_TRY(assembler->add_range(request.offset, std::move(data)));
+  return exchange.respond_json(catalog::Empty{});
 }
 
 Status send_replica(LocalReplicas& local, http::Exchange& exchange) {
@@ -61,8 +58,7 @@ Status send_replica(LocalReplicas& local, http::Exchange& exchange) {
 
 Status hold_replica(LocalReplicas& local, http::Exchange& exchange) {
   const auto reference = FTA_TRY(local.open_reader(FTA_TRY(parse_request<ReadRequest>(exchange))));
-  std::array<char, 256> renewals{};
-  for (size_t byte_count = 1; byte_count > 0;) byte_count = FTA_TRY(exchange.read_some(renewals));
+  FTA_TRY(wait_for_end_of_body(exchange));
   return exchange.send_response({204});
 }
 

@@ -12,6 +12,8 @@ namespace fta::buffer {
 
 // PUT stores a replica, and GET reads a range of one. The header holds a SinkRequest or a ReadRequest as JSON.
 inline constexpr const char* kReplicaPath = "/api/internal/replica";
+// PUT takes the bytes of a RangeRequest.
+inline constexpr const char* kReplicaRangePath = "/api/internal/replica-range";
 // PUT keeps the replica of a ReadRequest on disk for as long as its body lasts.
 inline constexpr const char* kReplicaHoldPath = "/api/internal/replica-hold";
 inline constexpr const char* kRequestHeader = "FTA-Replica-Request";
@@ -32,11 +34,17 @@ struct SinkRequest {
   std::optional<int64_t> size;
   // Set if the catalog records the file: the node then checks the replica and publishes it. Empty for an upload.
   std::optional<uint32_t> adler32;
-  int stream_count = 1;  // See striped_sink.h. More than one needs `size`.
-  int stream_index = 0;
-  FTA_FIELDS(SinkRequest, key, space_class, size, adler32, stream_count, stream_index)
+  bool has_ranges = false;  // The bytes follow in RangeRequests, and this request's body is ignored.
+  FTA_FIELDS(SinkRequest, key, space_class, size, adler32, has_ranges)
 
   bool is_bulk() const { return size.value_or(kMinBulkBytes) >= kMinBulkBytes; }
+};
+
+// See parallel_sink.h.
+struct RangeRequest {
+  ReplicaId replica_id;
+  int64_t offset = 0;
+  FTA_FIELDS(RangeRequest, replica_id, offset)
 };
 
 struct ReadRequest {

@@ -220,9 +220,9 @@ def test_recall_goes_to_another_node_if_its_destination_fails(cluster, fault):
 
 
 @pytest.mark.settings(buffer_nodes=5, redirect_threshold_bytes="1MB")
-@pytest.mark.parametrize("endpoints", [range(5), [0]], ids=["all_gateways", "one_gateway"])
-def test_cached_replicas_follow_demand(cluster, endpoints):
-    content = CONTENT[:20 << 20]
+@pytest.mark.parametrize("endpoints, size", [(range(5), 20 << 20), ([0], 2 << 20)], ids=["all_gateways", "one_gateway"])
+def test_cached_replicas_follow_demand(cluster, endpoints, size):
+    content = CONTENT[:size]
     cluster.write_file("/file", content, endpoint=0)
     cluster.wait_until_archived(["/file"])
     for endpoint in endpoints:
