@@ -44,7 +44,7 @@ struct ReplicaNotice {
 // commit, and every publish, leaves a notice, so polls made one after another are a complete, ordered source of states.
 // Confirm a `removed` notice only when the unlink is durable, or the replica is absent.
 struct PollReplicaNotices {
-  FTA_OPERATION(poll_replica_notices, single, std::vector<ReplicaNotice>)
+  FTA_OPERATION(poll_replica_notices, paced, std::vector<ReplicaNotice>)
   Incarnation incarnation;
   std::vector<int64_t> confirmed_notice_ids;
   std::vector<int64_t> deferred_notice_ids;  // Received and not yet confirmable; not returned again.
@@ -112,7 +112,7 @@ struct PublishReplica {
 // Precondition: the node admits no new reader of these replicas. Removes the record of each one that P4 allows, and
 // returns the states in order: `removed` if it was evicted. A notice follows for each.
 struct EvictReplicas {
-  FTA_OPERATION(evict_replicas, single, std::vector<ReplicaState>)
+  FTA_OPERATION(evict_replicas, batched, std::vector<ReplicaState>)
   Incarnation incarnation;
   std::vector<ReplicaKey> replicas;
   FTA_FIELDS(EvictReplicas, incarnation, replicas)

@@ -35,6 +35,17 @@ constexpr size_t kCallOverheadBytes = 1 << 10;
 constexpr double kPacedIntervalS = 0.02;
 constexpr double kThrottledIntervalS = 0.25;
 
+// A transaction costs as much as about 20 calls. So after a batch of several calls, the next one waits for more of them.
+constexpr double kIntervalPerCallS = 0.0005;
+constexpr double kMaxIntervalS = 0.008;
+
+// The minimum time between the starts of two transactions of a function.
+double get_batch_interval_s(Lane lane, size_t queued_call_count, size_t last_call_count) {
+  if (lane == Lane::paced) return queued_call_count < kMaxBatchCallCount ? kPacedIntervalS : 0;
+  if (last_call_count <= 1 || queued_call_count >= kCallsPerExtraBatch) return 0;
+  return std::min(kMaxIntervalS, kIntervalPerCallS * static_cast<double>(last_call_count - 1));
+}
+
 WorkClass classify_call(const Call& call) {
   if (call.lane == Lane::control) return WorkClass::control;
   const bool is_long = call.lane == Lane::bulk || call.lane == Lane::utility;
@@ -89,8 +100,8 @@ bool AdmissionQueue::is_throttled(const QueueKey& key) const {
 
 bool AdmissionQueue::can_start_function(const QueueKey& key, const FunctionQueue& queue, double now_s) {
   const int extra_batch_count = static_cast<int>(queue.call_count / kCallsPerExtraBatch);
-  const bool is_paced = key.lane == Lane::paced && queue.call_count < kMaxBatchCallCount;
-  const double due_at_s = is_paced ? queue.started_at_s + kPacedIntervalS : is_throttled(key) ? throttled_until_s_ : 0;
+  const double interval_s = get_batch_interval_s(key.lane, queue.call_count, queue.last_call_count);
+  const double due_at_s = is_throttled(key) ? throttled_until_s_ : queue.started_at_s + interval_s;
   if (now_s < due_at_s) {
     next_start_at_s_ = std::min(next_start_at_s_, due_at_s);
     return false;
@@ -147,6 +158,7 @@ std::optional<Batch> AdmissionQueue::pop_class_batch(WorkClass work_class, doubl
   if (batch.calls.empty()) return batch;
   ++queue.running_count;
   queue.started_at_s = now_s;
+  queue.last_call_count = batch.calls.size();
   if (is_throttled(key)) throttled_until_s_ = now_s + kThrottledIntervalS;
   if (work_class == WorkClass::shared) {
     virtual_time_s_ = std::max(virtual_time_s_, best_user->used_s);

@@ -62,6 +62,7 @@ class AdmissionQueue {
     size_t call_count = 0;
     int running_count = 0;
     double started_at_s = 0;  // Of its last batch.
+    size_t last_call_count = 0;
   };
 
   bool has_free_backend(WorkClass work_class) const;
