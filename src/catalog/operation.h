@@ -12,7 +12,7 @@ namespace fta::catalog {
 
 enum class Lane {
   batched,  // Concurrent calls of all nodes share a transaction. For small, frequent requests.
-  paced,    // Like `batched`, but a call can wait 20 ms for others. For frequent calls that nobody waits for.
+  paced,    // Like `batched`, but a call can wait 40 ms for others. For frequent calls that nobody waits for.
   single,   // One transaction per call.
   bulk,     // One transaction per call, within a fair share even for a node. For requests with user-sized lists.
   control,  // Like `batched`, but first in line, and with backends of its own. For leases.

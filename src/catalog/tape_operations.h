@@ -169,7 +169,7 @@ struct ArchiveClaim {
 // is given the oldest job's dataset. With spare drives it first lets that job wait max_bypass_s / 2 if one mounted tape
 // has the dataset, and max_bypass_s if more do.
 struct ClaimArchiveJobs {
-  FTA_OPERATION(claim_archive_jobs, batched, ArchiveClaim)
+  FTA_OPERATION(claim_archive_jobs, paced, ArchiveClaim)
   MountId mount_id;
   ClaimId claim_id;  // From the IdGenerator; identifies a retry.
   double max_bypass_s = 0;
@@ -208,7 +208,7 @@ struct Segment {
 // Precondition: the range is flushed. start_position must be the recorded end of data (R6); zero records the label,
 // with or without segments. A segment whose file was deleted becomes dead bytes. Errors: fenced.
 struct RecordSegments {
-  FTA_OPERATION(record_segments, batched, Empty)
+  FTA_OPERATION(record_segments, paced, Empty)
   MountId mount_id;
   int64_t generation = 0;
   int64_t start_position = 0;

@@ -33,6 +33,9 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       {"wal_receiver_timeout", "15s"},
       {"deadlock_timeout", "100ms"},
       {"autovacuum_naptime", "2s"},
+      // Statistics decide few plans, and every backend plans its statements on a table again after an ANALYZE.
+      {"autovacuum_analyze_threshold", "5000"},
+      {"default_statistics_target", "20"},
       {"autovacuum_max_workers", "12"},
       // Vacuum does not wait for the standby, so commits queue behind its WAL. This is 80 MB/s of dirtied pages.
       {"autovacuum_vacuum_cost_limit", "400"},

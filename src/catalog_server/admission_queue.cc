@@ -32,7 +32,7 @@ constexpr double kMaxWaitFraction = 1.0 / 3;
 constexpr size_t kMaxQueuedBytes = 256 << 20;  // Per user.
 constexpr size_t kCallOverheadBytes = 1 << 10;
 
-constexpr double kPacedIntervalS = 0.02;
+constexpr double kPacedIntervalS = 0.04;
 constexpr double kThrottledIntervalS = 0.25;
 
 // A transaction costs as much as about 20 calls. So after a batch of several calls, the next one waits for more of them.

@@ -126,9 +126,19 @@ TEST_F(AdmissionQueueTest, PacedCallWaitsOnlyAfterAnother) {
   queue.finish_batch(pop_batches().at(0), 0.001);
   ASSERT_TRUE(push_calls(3, "poll", Lane::paced, "user"));
   EXPECT_TRUE(pop_batches().empty());
-  EXPECT_DOUBLE_EQ(queue.get_next_start_at_s(), now_s + 0.02);
+  EXPECT_DOUBLE_EQ(queue.get_next_start_at_s(), now_s + 0.04);
   now_s = queue.get_next_start_at_s();
   EXPECT_EQ(pop_batches().at(0).calls.size(), 3);
+}
+
+TEST_F(AdmissionQueueTest, BatchAfterALargeOneWaitsBrieflyForMoreCalls) {
+  ASSERT_TRUE(push_calls(100, "look_up", Lane::batched, "user"));
+  queue.finish_batch(pop_batches().at(0), 0.001);
+  ASSERT_TRUE(push_calls(1, "look_up", Lane::batched, "user"));
+  EXPECT_TRUE(pop_batches().empty());
+  EXPECT_DOUBLE_EQ(queue.get_next_start_at_s(), now_s + 0.008);
+  ASSERT_TRUE(push_calls(31, "look_up", Lane::batched, "user"));
+  EXPECT_EQ(pop_batches().at(0).calls.size(), 32);
 }
 
 }  // namespace

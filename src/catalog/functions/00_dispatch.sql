@@ -14,15 +14,7 @@ BEGIN
   IF requires_standby AND current_setting('synchronous_standby_names') = '' THEN
     RAISE cannot_connect_now USING MESSAGE = 'the primary has no synchronous standby';
   END IF;
-  IF to_regproc(function_name || '_batch') IS NOT NULL THEN
-    EXECUTE format('SELECT fta.%I($1)::text[]', function_name || '_batch') INTO responses USING requests;
-  ELSE
-    IF jsonb_array_length(requests) > 1 AND to_regproc('lock_for_' || function_name) IS NOT NULL THEN
-      EXECUTE format('SELECT fta.%I($1)', 'lock_for_' || function_name) USING requests;
-    END IF;
-    EXECUTE format('SELECT array_agg(fta.%I(request)::text) FROM jsonb_array_elements($1) request', function_name)
-      INTO responses USING requests;
-  END IF;
+  responses := call_operation(function_name, requests);
   -- A lost row can make a function return null, which would shift the responses of the other requests.
   IF num_nonnulls(VARIADIC responses) IS DISTINCT FROM jsonb_array_length(requests) THEN
     RAISE data_corrupted USING MESSAGE = function_name || ' has no response for one of its requests';
