@@ -69,14 +69,16 @@ struct SchedulerView {
   int64_t tick = 0;
   bool is_snapshot = false;  // If false, `tapes` and `queues` hold only those that changed since last_tick.
   double now_s = 0;
-  std::vector<DriveInfo> drives;  // Always complete.
+  std::vector<DriveInfo> drives;  // In id order.
   std::vector<TapeInfo> tapes;
   std::vector<QueueSummary> queues;
   double purge_lag_s = 0;       // The age of the delete that the purge is working on, or zero.
   std::vector<PoolName> pools;  // Always complete.
   std::vector<std::string>
-      over_budget_users;  // Sorted. Their recalls wait, like those of ApplyDecisions::blocked_users.
-  FTA_FIELDS(SchedulerView, tick, is_snapshot, now_s, drives, tapes, queues, purge_lag_s, pools, over_budget_users)
+      over_budget_users;                // Sorted. Their recalls wait, like those of ApplyDecisions::blocked_users.
+  bool omits_unchanged_drives = false;  // If true, the set of drives is that of last_tick.
+  FTA_FIELDS(SchedulerView, omits_unchanged_drives, tick, is_snapshot, now_s, drives, tapes, queues, purge_lag_s, pools,
+             over_budget_users)
 };
 
 // Folds the writers' deltas into the summaries. Returns a snapshot unless `last_tick` is the latest tick. Call it

@@ -35,7 +35,8 @@ constexpr size_t kCallOverheadBytes = 1 << 10;
 constexpr double kPacedIntervalS = 0.04;
 constexpr double kThrottledIntervalS = 0.25;
 
-// A transaction costs as much as about 20 calls. So after a batch of several calls, the next one waits for more of them.
+// A transaction costs as much as about 20 calls. So after a batch of several calls, the next one waits for more of
+// them.
 constexpr double kIntervalPerCallS = 0.0005;
 constexpr double kMaxIntervalS = 0.008;
 

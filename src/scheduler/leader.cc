@@ -32,6 +32,16 @@ int64_t sum_recall_limits(const catalog::NodeList& list) {
   return limit_bytes;
 }
 
+// Brings `drives` up to date with `view`, and completes the drives of `view`.
+void merge_drives(catalog::SchedulerView& view, std::vector<DriveInfo>& drives) {
+  if (std::exchange(view.omits_unchanged_drives, false)) {
+    const std::vector<DriveInfo> changed_drives = std::exchange(view.drives, {});
+    std::ranges::set_union(changed_drives, drives, std::back_inserter(view.drives), {}, &DriveInfo::drive_id,
+                           &DriveInfo::drive_id);
+  }
+  drives = view.drives;
+}
+
 // The catalog has a drive's position only as of its last change of mount or cartridge.
 void update_drive_positions(std::vector<DriveInfo>& drives, const catalog::NodeList& list) {
   for (DriveInfo& drive : drives) {
@@ -80,6 +90,7 @@ Status Leader::run_tick() {
   tick.view_s = get_monotonic_s() - start_s;
 
   const auto node_list = membership_.get_nodes();
+  merge_drives(view, drives_);
   update_drive_positions(view.drives, *node_list);
   state_.apply_view(std::move(view));
   state_.buffer = sum_buffer_reports(node_list->nodes);

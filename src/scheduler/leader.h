@@ -34,7 +34,8 @@ class Leader {
   Policy policy_;
   catalog::WakeUps::Listener tick_listener_{membership_.get_wake_ups(), catalog::WakeUp::tick};
   int64_t last_tick_ = 0;
-  std::string applied_request_;  // The last ApplyDecisions, if repeating it would change nothing.
+  std::vector<DriveInfo> drives_;  // As the catalog has them at last_tick_.
+  std::string applied_request_;    // The last ApplyDecisions, if repeating it would change nothing.
   double applied_at_s_ = 0;
   std::set<TapeId> pending_reroute_ids_;
   std::future<Status> reroutes_;

@@ -1,4 +1,4 @@
--- Triggers that keep the queue summaries and the leader's tape cache incremental. Each statement appends one delta for
+-- Triggers that keep the queue summaries and the leader's caches incremental. Each statement appends one delta for
 -- each queue that it changed, so no two writers update the same row.
 
 DO $generate$
@@ -41,6 +41,21 @@ BEGIN
   RETURN NULL;
 END $$;
 CREATE TRIGGER on_change AFTER INSERT OR UPDATE ON tapes FOR EACH ROW EXECUTE FUNCTION record_tape_change();
+
+-- A change of the set of drives, or of their servers' liveness, makes the next view list all drives.
+CREATE FUNCTION record_drive_change() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF TG_NARGS = 0 THEN
+    INSERT INTO changed_drives VALUES (coalesce(NEW.drive_id, OLD.drive_id));
+  ELSE
+    INSERT INTO changed_drives VALUES (0);
+  END IF;
+  RETURN NULL;
+END $$;
+CREATE TRIGGER on_change AFTER INSERT OR UPDATE OR DELETE ON mounts FOR EACH ROW EXECUTE FUNCTION record_drive_change();
+CREATE TRIGGER on_change AFTER UPDATE ON drives FOR EACH ROW EXECUTE FUNCTION record_drive_change();
+CREATE TRIGGER on_registration AFTER INSERT OR DELETE ON drives EXECUTE FUNCTION record_drive_change('all');
+CREATE TRIGGER on_liveness AFTER UPDATE OF is_alive ON nodes EXECUTE FUNCTION record_drive_change('all');
 
 -- The exact totals, including the deltas that the leader has not folded yet. The age is an upper bound.
 CREATE VIEW queue_totals AS

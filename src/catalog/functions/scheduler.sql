@@ -51,6 +51,8 @@ DECLARE
   new_tick bigint;
   summaries queue_summaries[];
   tape_ids int[];
+  drive_ids int[];
+  has_all_drives boolean;
   purge_lag_s float8 := get_purge_lag();
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term')::json; END IF;
@@ -61,6 +63,10 @@ BEGIN
   summaries := fold_queue_deltas();
   WITH changes AS (DELETE FROM changed_tapes WHERE tape_id > 0 RETURNING tape_id)
   SELECT array_agg(DISTINCT tape_id) INTO tape_ids FROM changes;
+  WITH changes AS (DELETE FROM changed_drives WHERE drive_id >= 0 RETURNING drive_id)
+  SELECT ARRAY(TABLE changes) INTO drive_ids;
+  has_all_drives := is_snapshot OR 0 = ANY (drive_ids);
+  IF has_all_drives THEN drive_ids := ARRAY(SELECT drive_id FROM drives); END IF;
   IF is_snapshot THEN
     summaries := ARRAY(SELECT queue_summaries FROM queue_summaries);
     tape_ids := ARRAY(SELECT tape_id FROM tapes);
@@ -80,13 +86,14 @@ BEGIN
     'tapes', ARRAY(SELECT described_tapes FROM described_tapes WHERE tape_id = ANY (tape_ids)),
     'over_budget_users', state.over_budget_users,
     'pools', ARRAY(SELECT pools FROM pools),
+    'omits_unchanged_drives', NOT has_all_drives,
     'drives', ARRAY(SELECT drive FROM (
       SELECT drive_id, library_id, sequence_number, activity, head_position,
              is_up AND NOT is_faulty AND is_alive is_usable,
              CASE WHEN is_alive THEN loaded_tape_id END loaded_tape_id,
              (SELECT mounts FROM mounts WHERE drive_id = drives.drive_id) mount
-      FROM drives, LATERAL (SELECT node_id NOT IN (SELECT node_id FROM nodes WHERE NOT is_alive) is_alive) node
-      ORDER BY drive_id) drive));
+      FROM drives, LATERAL (SELECT (SELECT is_alive FROM nodes WHERE node_id = drives.node_id) OFFSET 0) node
+      WHERE drive_id = ANY (drive_ids) ORDER BY drive_id) drive));
 END $$;
 
 -- Skips the decision rather than wait for a lock, so that no writer can delay the leader.
