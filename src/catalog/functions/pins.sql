@@ -78,9 +78,11 @@ LANGUAGE plpgsql AS $$
 DECLARE
   small_call_share CONSTANT numeric := 0.01;
   uncontended_share CONSTANT numeric := 0.5;
-  limit_bytes bigint := (SELECT pin_limit_bytes FROM scheduler_state);
+  limit_bytes bigint;
+  now_uptime_s float8;
 BEGIN
   IF file_ids = '{}' THEN RETURN; END IF;
+  SELECT pin_limit_bytes, uptime_s INTO limit_bytes, now_uptime_s FROM scheduler_state;
   -- Concurrent calls would each spend the same budget. Small calls need not wait while the limits are distant.
   IF (SELECT sum(size) FROM files WHERE file_id = ANY (file_ids)) > small_call_share * limit_bytes
      OR (SELECT sum(byte_count) FROM queue_totals WHERE kind = 'pin') > uncontended_share * limit_bytes THEN
@@ -88,7 +90,7 @@ BEGIN
   END IF;
   file_ids := select_pinnable_files(file_ids, owner, has_reserved_space);
   UPDATE stage_files
-  SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = get_uptime() + pin_lifetime_s
+  SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = now_uptime_s + pin_lifetime_s
   WHERE file_id = ANY (file_ids) AND state = 'submitted' AND user_name = owner;
   UPDATE replicas SET is_eviction_requested = false WHERE file_id = ANY (file_ids) AND is_eviction_requested;
 END $$;
