@@ -23,7 +23,8 @@ struct HeartbeatAnswer {
   bool has_node_changes = false;  // Since SendHeartbeat::cursor.
   // About a second ago, the catalog held replica notices or new mount orders for this node. This covers lost wake-ups.
   bool has_orders = false;
-  FTA_FIELDS(HeartbeatAnswer, has_node_changes, has_orders)
+  bool needs_report = false;  // This server has none yet.
+  FTA_FIELDS(HeartbeatAnswer, has_node_changes, has_orders, needs_report)
 };
 
 // Keeps the lease, or renews it after expiry; mounts and uploads that the expiry ended stay ended. Fails with `fenced`
@@ -31,7 +32,7 @@ struct HeartbeatAnswer {
 struct SendHeartbeat {
   FTA_OPERATION(send_heartbeat, control, HeartbeatAnswer)
   Registration sender;
-  NodeReport report;
+  std::optional<NodeReport> report;  // Empty if it has not changed.
   NodeListCursor cursor;
   FTA_FIELDS(SendHeartbeat, sender, report, cursor)
 };

@@ -17,6 +17,8 @@ namespace {
 constexpr const char* kNodeStateFile = "node.json";
 constexpr double kLookUpTimeoutS = 2;
 constexpr double kRefreshRetryDelayS = 0.01;
+constexpr double kMaxIdleTimeAgeS = 2;  // A report in which only the drives' idle time has grown is sent this often.
+constexpr double kMaxReportAgeS = 30;   // Repairs a report that a delayed call has overwritten.
 constexpr double kHeartbeatJitter = 0.1;
 
 Result<CatalogPosition> read_position(const ClusterConfig& config, const NodeConfig& node) {
@@ -100,7 +102,7 @@ void Membership::start_heartbeats(double interval_s) {
     for (WakeUps::Listener listener(wake_ups_, WakeUp::term); !stop.stop_requested();) {
       send_heartbeat();
       // Random, or all nodes would stay in step after a failover.
-      listener.wait_for_wake_up(interval_s * (1 - kHeartbeatJitter * draw_fraction()), stop);
+      listener.wait_for_wake_up(interval_s * (1 + kHeartbeatJitter * (draw_fraction() - 0.5)), stop);
     }
   });
 }
@@ -132,13 +134,13 @@ Membership::~Membership() {
 void Membership::send_heartbeat() {
   const ProgressWatch watch("the heartbeat");  // The reporter takes the locks that the role's work depends on.
   const std::lock_guard send_lock(send_mutex_);
-  SendHeartbeat heartbeat{.sender = registration_, .cursor = get_nodes()->cursor};
+  NodeReport report;
   {
     const std::lock_guard lock(reporter_mutex_);
-    if (reporter_) reporter_(heartbeat.report);
+    if (reporter_) reporter_(report);
   }
-  if (has_save_failed_) heartbeat.report.alarms.push_back("cannot write " + state_path_.native());
-  const Result<HeartbeatAnswer> response = catalog_->call(heartbeat);
+  if (has_save_failed_) report.alarms.push_back("cannot write " + state_path_.native());
+  const Result<HeartbeatAnswer> response = deliver_report(report);
   if (response) {
     has_orders_ = response->has_orders;
     if (response->has_node_changes) wake_ups_.notify_listeners(WakeUp::nodes);
@@ -147,6 +149,23 @@ void Membership::send_heartbeat() {
   if (response.error().code == ErrorCode::halted || response.error().code == ErrorCode::fenced)
     exit_with_alarm(response.error());
   spdlog::warn("heartbeat failed: {}", response.error().message);
+}
+
+// Decoding a report costs the server as much as the rest of a heartbeat, so an unchanged one is omitted.
+Result<HeartbeatAnswer> Membership::deliver_report(const NodeReport& report) {
+  SendHeartbeat heartbeat{.sender = registration_, .cursor = get_nodes()->cursor};
+  const double age_s = get_monotonic_s() - delivered_at_s_;
+  if (delivered_report_ && are_reports_equivalent(*delivered_report_, report) &&
+      age_s < (report.counters == delivered_report_->counters ? kMaxReportAgeS : kMaxIdleTimeAgeS)) {
+    const HeartbeatAnswer answer = FTA_TRY(catalog_->call(heartbeat));
+    if (!answer.needs_report) return answer;
+  }
+  heartbeat.report = report;
+  delivered_report_.reset();
+  const HeartbeatAnswer answer = FTA_TRY(catalog_->call(heartbeat));
+  if (!answer.needs_report) delivered_report_ = report;
+  delivered_at_s_ = get_monotonic_s();
+  return answer;
 }
 
 // A failure, as on a full disk, only leaves an older position, so the node goes on.

@@ -72,6 +72,7 @@ class Membership {
  private:
   Membership() = default;
   void send_heartbeat();
+  Result<HeartbeatAnswer> deliver_report(const NodeReport& report);
   void save_position();
   void subscribe_to_wake_ups();
   void start_heartbeats(double interval_s);
@@ -89,7 +90,9 @@ class Membership {
   std::unique_ptr<Catalog> catalog_;
   Registration registration_;
   std::unique_ptr<IdGenerator> ids_;
-  std::mutex send_mutex_;  // Keeps an older report from overwriting a newer one.
+  std::mutex send_mutex_;                       // Keeps an older report from overwriting a newer one.
+  std::optional<NodeReport> delivered_report_;  // What the server is known to have.
+  double delivered_at_s_ = 0;
   std::mutex reporter_mutex_;
   std::function<void(NodeReport&)> reporter_;
   std::timed_mutex refresh_mutex_;

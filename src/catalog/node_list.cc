@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/api.h"
+
 namespace fta::catalog {
 namespace {
 
@@ -37,6 +39,18 @@ void apply_node_changes(NodeList& list, NodeChanges changes) {
   for (const DriveStatus& drive : changes.reports.drives) list.drives[drive.drive_id] = drive;
   list.leader = changes.reports.leader;
   list.cursor = std::move(changes.reports.cursor);
+}
+
+bool are_reports_equivalent(const NodeReport& first, const NodeReport& second) {
+  static const std::string idle_key = std::string(kDriveSecondsPrefix) + get_name(DriveActivity::idle);
+  const auto are_counters_equivalent = [](const auto& left, const auto& right) {
+    return left.first == right.first && (left.second == right.second || left.first == idle_key);
+  };
+  return first.buffer == second.buffer && first.backup == second.backup && first.alarms == second.alarms &&
+         first.repack_reserve_fraction == second.repack_reserve_fraction &&
+         std::ranges::equal(first.counters, second.counters, are_counters_equivalent) &&
+         std::ranges::equal(first.drives, second.drives, {}, &DriveStatus::sequence_number,
+                            &DriveStatus::sequence_number);
 }
 
 PackedBufferReport pack_buffer_report(NodeId node_id, const BufferReport& report) {

@@ -26,6 +26,9 @@ const NodeInfo* find_node(const NodeList& list, NodeId node_id);
 // Precondition: `changes` is the answer for list.cursor.
 void apply_node_changes(NodeList& list, NodeChanges changes);
 
+// Ignores the drives' idle time, which grows while nothing happens.
+bool are_reports_equivalent(const NodeReport& first, const NodeReport& second);
+
 PackedBufferReport pack_buffer_report(NodeId node_id, const BufferReport& report);
 
 }  // namespace fta::catalog

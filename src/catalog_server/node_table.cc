@@ -47,6 +47,7 @@ void NodeTable::apply_row(NodeRow row, double now_s) {
     if (node.info.role == Role::scheduler) scheduler_ids_.push_back(node_id);
     if (node.info.role == Role::buffer) feed_.set_buffer_report(node_id, row.stored.report.buffer);
     feed_.reset_drives(node_id);
+    node.has_report = false;
     row.stored.incarnation = node.info.incarnation;
     node.record.start_incarnation(std::move(row.stored), now_s);
   } else if (node.info.is_alive == previous.is_alive) {
@@ -60,7 +61,8 @@ Result<catalog::HeartbeatAnswer> NodeTable::record_heartbeat(catalog::SendHeartb
   const auto [node_id, incarnation] = heartbeat.sender;
   const auto entry = nodes_.find(node_id);
   // Its registration has not been loaded yet.
-  if (entry == nodes_.end() || entry->second.info.incarnation < incarnation) return catalog::HeartbeatAnswer{};
+  if (entry == nodes_.end() || entry->second.info.incarnation < incarnation)
+    return catalog::HeartbeatAnswer{.needs_report = true};
   Node& node = entry->second;
   if (halt_reason_) return make_error(ErrorCode::halted, "{}", *halt_reason_);
   if (node.info.incarnation != incarnation || node.info.is_removed) {
@@ -68,10 +70,14 @@ Result<catalog::HeartbeatAnswer> NodeTable::record_heartbeat(catalog::SendHeartb
   }
   node.has_heartbeat = true;
   leases_.record_heartbeat(node_id, now_s);
-  record_drives({heartbeat.sender, std::exchange(heartbeat.report.drives, {})});
-  if (node.info.role == Role::buffer) feed_.set_buffer_report(node_id, heartbeat.report.buffer);
-  node.record.set_report(std::move(heartbeat.report));
-  return catalog::HeartbeatAnswer{feed_.has_changes(node.info.role, heartbeat.cursor), node.has_orders};
+  if (heartbeat.report) {
+    node.has_report = true;
+    record_drives({heartbeat.sender, std::exchange(heartbeat.report->drives, {})});
+    if (node.info.role == Role::buffer) feed_.set_buffer_report(node_id, heartbeat.report->buffer);
+    node.record.set_report(std::move(*heartbeat.report));
+  }
+  return catalog::HeartbeatAnswer{feed_.has_changes(node.info.role, heartbeat.cursor), node.has_orders,
+                                  !node.has_report};
 }
 
 void NodeTable::record_drives(const catalog::ReportDrives& report) {
@@ -167,8 +173,8 @@ json::value NodeTable::list_drive_reports() const {
 }
 
 bool NodeTable::has_all_reports() const {
-  return std::ranges::all_of(
-      nodes_, [](const auto& entry) { return entry.second.has_heartbeat || !entry.second.info.is_alive; });
+  return std::ranges::all_of(nodes_,
+                             [](const auto& entry) { return entry.second.has_report || !entry.second.info.is_alive; });
 }
 
 }  // namespace fta::catalog_server

@@ -49,6 +49,7 @@ class NodeTable {
     catalog::NodeInfo info;
     ReportRecord record;
     bool has_heartbeat = false;  // Since its incarnation or is_alive last changed.
+    bool has_report = false;     // From a heartbeat of its incarnation.
     bool has_orders = false;
   };
 

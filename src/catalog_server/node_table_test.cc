@@ -180,13 +180,21 @@ TEST_F(NodeTableTest, ChangeOfSlownessDoesNotWaitForTheSweep) {
   EXPECT_EQ(list.nodes.back().buffer.slowness, 1);
 }
 
+TEST_F(NodeTableTest, NewPrimaryAsksForAnOmittedReport) {
+  const catalog::SendHeartbeat heartbeat{.sender = {{7}, {7}}};
+  ASSERT_TRUE(send_heartbeat(7));
+  EXPECT_FALSE(table->record_heartbeat(heartbeat, 0).value().needs_report);
+  start_term("second");
+  EXPECT_TRUE(table->record_heartbeat(heartbeat, 0).value().needs_report);
+}
+
 TEST_F(NodeTableTest, CountersSinceTheLastCheckpointSurviveARestart) {
   ASSERT_TRUE(send_heartbeat(7, {.counters = {{"mount_count", 5}}}));
   NodeRow row = make_row(7, 2);
   row.node.incarnation = {1000};
   row.stored.past_counters = {{"mount_count", 3}};
   apply_rows({row});
-  ASSERT_TRUE(table->record_heartbeat({{{7}, {1000}}, {.counters = {{"mount_count", 1}}}}, 0));
+  ASSERT_TRUE(table->record_heartbeat({{{7}, {1000}}, catalog::NodeReport{.counters = {{"mount_count", 1}}}}, 0));
   EXPECT_EQ(table->sum_reports().at("counters").at("mount_count"), 6.0);
   EXPECT_EQ(table->collect_checkpoints(0).reports.at(0).past_counters.at("mount_count"), 5);
 }

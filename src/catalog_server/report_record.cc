@@ -2,19 +2,9 @@
 
 #include <algorithm>
 
-#include "common/api.h"
+#include "catalog/node_list.h"
 
 namespace fta::catalog_server {
-namespace {
-
-bool are_equal_except_idle_time(const Counters& first, const Counters& second) {
-  static const std::string idle_key = std::string(kDriveSecondsPrefix) + get_name(catalog::DriveActivity::idle);
-  return std::ranges::equal(first, second, [](const auto& left, const auto& right) {
-    return left.first == right.first && (left.second == right.second || left.first == idle_key);
-  });
-}
-
-}  // namespace
 
 void ReportRecord::start_incarnation(StoredReport stored, double now_s) {
   Counters totals;
@@ -49,10 +39,7 @@ std::optional<double> ReportRecord::compute_checkpoint_delay_s() const {
       latest_.past_counters != stored_.past_counters) {
     return 0;
   }
-  if (latest.buffer != stored.buffer || latest.repack_reserve_fraction != stored.repack_reserve_fraction ||
-      !are_equal_except_idle_time(latest.counters, stored.counters)) {
-    return kCheckpointIntervalS;
-  }
+  if (!catalog::are_reports_equivalent(latest, stored)) return kCheckpointIntervalS;
   return latest.counters == stored.counters ? std::nullopt : std::optional(kIdleCheckpointIntervalS);
 }
 
