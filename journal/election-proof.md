@@ -19,11 +19,11 @@ all sizes: every search has bounds. "Restarts" include old and empty disks, one 
 | 3 and a spare | 1 | 0 | 1 | 1 | 2 candidates, 1 member restarts | exhaustive, in CI |
 | 3 and a spare | 1 | 0 | 0 | 2 | | exhaustive, in CI |
 | 4 | 2 | 0 | 0 | 2 | 2 candidates, which remove each other | exhaustive, in CI |
-| 3 | 2 | 1 | 1 | 0 | | exhaustive, 6.3 million states |
-| 3 | 2 | 0 | any | 0 | | exhaustive, 6.0 million |
-| 3 | 3 | 0 | 1 | 0 | | exhaustive, 13.4 million |
-| 4 | 1 | 1 | 1 | 0 | | exhaustive, 3.9 million |
-| 5 | 1 | 1 | 1 | 0 | 1 candidate, 1 member restarts | exhaustive, 1.9 million |
+| 3 | 2 | 1 | 1 | 0 | | exhaustive, 5.3 million states |
+| 3 | 2 | 0 | any | 0 | | exhaustive, 6.1 million |
+| 3 | 3 | 0 | 1 | 0 | | exhaustive, 11.0 million |
+| 4 | 1 | 1 | 1 | 0 | | exhaustive, 2.7 million |
+| 5 | 1 | 1 | 1 | 0 | 1 candidate, 1 member restarts | exhaustive, 1.3 million |
 | 5 | 1 | 0 | 2 | 0 | 2 candidates | **partial**: stopped at 14 million |
 | 5 | 3 | 0 | 0 | 0 | 2 candidates | **partial**: 17 million |
 | 3 to 5 (four searches) | 1 | 0 | 1 | 1 or 2 | | **partial**: 11 to 17 million each |
@@ -55,7 +55,7 @@ of faults, some of them triggered by protocol steps. Then all members must recov
 minority. Each recovery has 90 simulated seconds, so this finds deadlocks, and says nothing about failover times.
 
 **Seeds 1 to 1,000,000 have no violation** (about 2 core-hours). They had 4.4 million promotions, 3.2 million replaced disks,
-3.4 million accepted switchovers and 257,000 changed inventories, in 151 simulated days. In 4,674 of them (0.5%) the
+3.5 million accepted switchovers and 258,000 changed inventories, in 151 simulated days. In 4,396 of them (0.4%) the
 election halted, which the check allows only in one case: a member had given up its copy, and an old or empty disk left no
 listed member with that WAL. It can hold acknowledged commits, so one disk fault during a rewind or a clone can still
 destroy some; the election then waits for an operator. Keeping the previous copy's WAL until the new one opens would
@@ -85,10 +85,17 @@ invariants from which safety follows: one report in a term, a majority that hold
 that covers earlier votes, a caught-up copy that has all earlier commits, and a list that a majority has saved. That
 found the last defect above.
 
-`run_mutations.py` now has 14 mutations, and each fails within about 1,100 schedules. Two more were never noticed, and
+`run_mutations.py` now has 14 mutations, and each fails within about 2,200 schedules. Two more were never noticed, and
 are not in it, because other code covers for them. Counting reports with another list changes nothing in 50,000
 schedules, since a voter adopts the candidate's list before it confirms. Not adopting a timeline as a term changes nothing
 in 25,000, since a candidate also checks its own timeline. Spin shows that both rules are needed.
+
+## A rewind need not end being caught up
+
+At first it did, and three members then elected nobody if the new primary died while its predecessor was rewound. Since a
+member reports the position of the copy that it gave up, its report stays truthful, so it now remains caught up unless its
+copy vanishes without a position. The exhaustive searches, the million schedules and the mutations above ran with this
+change; the partial searches ran before it.
 
 ## Reading the driver
 

@@ -135,7 +135,8 @@ void Election::receive_message(const ElectionMessage& message) {
 
 void Election::record_server_state(const ServerState& state) {
   if (state.copy_number != server_.copy_number) ++incarnation_;
-  if (state.copy_number != server_.copy_number || state.is_empty) is_caught_up_ = false;
+  // Rule 10: a copy that is rewound or cloned leaves its position behind, but one that has vanished does not.
+  if (state.is_empty && state.position == WalPosition()) is_caught_up_ = false;
   server_ = state;
   // After a restore or an upgrade, or when a mirrored member has moved on.
   if (state.position.timeline > state_.term) {

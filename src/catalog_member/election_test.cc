@@ -29,5 +29,23 @@ TEST(ElectionTest, EmptyMemberDoesNotLearnTheTermFromJoiningMembersAlone) {
   EXPECT_EQ(election.get_order().kind, OrderKind::follow);
 }
 
+TEST(ElectionTest, MemberRemainsCaughtUpOnlyIfItsCopyLeavesAPosition) {
+  Election election("a", 1, {1, {.names = {"a"}}}, 1);
+  election.record_server_state({.order_id = election.get_order().id,
+                                .progress = OrderProgress::done,
+                                .is_running = true,
+                                .is_verified = true,
+                                .position = {1, 8}});
+  election.advance(0);
+  election.record_saved_state(election.get_durable_state());
+  election.advance(0);
+  ASSERT_TRUE(election.get_status().is_caught_up);
+
+  election.record_server_state({.copy_number = 1, .is_empty = true, .position = {1, 8}});
+  EXPECT_TRUE(election.get_status().is_caught_up);
+  election.record_server_state({.copy_number = 2, .is_empty = true});
+  EXPECT_FALSE(election.get_status().is_caught_up);
+}
+
 }  // namespace
 }  // namespace fta::catalog_member

@@ -234,9 +234,10 @@ Status OrderExecutor::abandon_copy(WalPosition confirmed_bound) {
 
 Status OrderExecutor::abandon_whole_copy() {
   FTA_TRY(postgresql_.kill_server());
-  return abandon_copy(postgresql_.needs_more_wal()
-                          ? WalPosition()
-                          : find_wal_end(postgresql_.get_wal_path()).value_or(state_.server.position));
+  if (postgresql_.needs_more_wal()) return abandon_copy({});
+  // The last poll can be out of date, and the files can be damaged.
+  return abandon_copy(
+      std::max(state_.server.position, find_wal_end(postgresql_.get_wal_path()).value_or(WalPosition())));
 }
 
 Status OrderExecutor::run_copy_program(const std::vector<std::string>& arguments) {

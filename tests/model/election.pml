@@ -316,7 +316,7 @@ end:
      }
   :: d_step { MAY_STREAM && IS_BEHIND_PEER -> wal[self] = wal[self] | FIRST_DIFFERENCE }
   :: d_step { MAY_STREAM && HAS_FORKED_FROM_PEER && IS_REWIND_SOURCE ->
-       wal[self] = wal[self] & (FIRST_DIFFERENCE - 1); start_incarnation()
+       wal[self] = wal[self] & (FIRST_DIFFERENCE - 1)
      }
   :: d_step { CONFIRMS_TO_PEER && wal[self] == wal[peer] ->
        confirmers[peer] = confirmers[peer] | BIT(self); mark_caught_up()
