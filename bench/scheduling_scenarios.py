@@ -64,6 +64,16 @@ class Scenario:
             user = f"analyst{self.random.randrange(20)}"
             self.add_operation(time_s, "recall", user, paths=[self.random.choice(paths)])
 
+    def add_skewed_analysts(self, paths: list[str], requests_per_s: float, duration_s: float,
+                            file_counts: tuple[int, ...]) -> None:
+        """Each request is for one directory of 40 files. The directories' popularity follows Zipf's law."""
+        offsets = self.random.sample(range(0, len(paths), 40), len(paths) // 40)
+        weights = [1 / rank for rank in range(1, len(offsets) + 1)]
+        times_s = self.draw_times(requests_per_s, duration_s)
+        for time_s, offset in zip(times_s, self.random.choices(offsets, weights, k=len(times_s))):
+            self.add_operation(time_s, "recall", f"analyst{self.random.randrange(20)}",
+                               paths=self.random.sample(paths[offset:offset + 40], self.random.choice(file_counts)))
+
     def add_mixed_load(self, scale: float, duration_s: float) -> list[str]:
         paths = self.add_preloads(1000)
         self.add_ingest(4 * scale, duration_s)
@@ -75,6 +85,52 @@ def build_saturating_campaign(scenario: Scenario) -> None:
     """A campaign 7 times the buffer, which keeps every drive busy for the whole run."""
     paths = scenario.add_mixed_load(1, 1000)
     scenario.add_operation(0, "recall", "campaign", paths=paths[:12_000])
+
+
+def add_shared_library(scenario: Scenario, drive_count: int, buffer_s: float) -> None:
+    """Ingest, analysts and a campaign of 300 files per drive. The buffer holds `buffer_s` of all drives' transfer."""
+    scenario.cluster.update(drives=drive_count, buffer_capacity_bytes=int(buffer_s * drive_count * 10_000))
+    paths = scenario.add_preloads(1000)
+    scenario.add_ingest(0.1 * drive_count, 1000)
+    scenario.add_skewed_analysts(paths, 0.005 * drive_count, 1000, (1, 1, 2, 3))
+    scenario.add_operation(0, "recall", "campaign", paths=paths[:300 * drive_count])
+
+
+def build_library_12(scenario: Scenario) -> None:
+    add_shared_library(scenario, 12, 60)
+
+
+def build_library_40(scenario: Scenario) -> None:
+    add_shared_library(scenario, 40, 60)
+
+
+def build_small_buffer(scenario: Scenario) -> None:
+    """Files on their way to tape fill over half of the buffer."""
+    add_shared_library(scenario, 24, 12)
+
+
+def build_full_buffer(scenario: Scenario) -> None:
+    """For 300 s the ingest exceeds what all drives can write."""
+    add_shared_library(scenario, 24, 60)
+    for index, time_s in enumerate(scenario.draw_times(7, 300)):
+        scenario.add_operation(200 + time_s, "put", "daq", path=f"/burst/{index // 100}/f{index}",
+                               size=scenario.draw_size())
+
+
+def add_request_sizes(scenario: Scenario, file_count: int) -> None:
+    """Analysts who each ask for `file_count` files during a campaign. Their wait must not jump with that count."""
+    paths = scenario.add_preloads(1000)
+    scenario.add_ingest(4, 1000)
+    scenario.add_skewed_analysts(paths, 0.15, 1000, (file_count,))
+    scenario.add_operation(0, "recall", "campaign", paths=paths[:12_000])
+
+
+def build_requests_of_10(scenario: Scenario) -> None:
+    add_request_sizes(scenario, 10)
+
+
+def build_requests_of_11(scenario: Scenario) -> None:
+    add_request_sizes(scenario, 11)
 
 
 def build_greedy_user(scenario: Scenario) -> None:

@@ -12,6 +12,10 @@ bool is_held(const ReplicaInfo& info) {
   return info.reference_count > 0 || !(is_evictable(info.state) || info.state == ReplicaState::removed);
 }
 
+CacheSegment get_segment(const ReplicaInfo& info) {
+  return get_cache_segment(info.was_requested, info.state == ReplicaState::popular);
+}
+
 void apply_state(ReplicaInfo& info, ReplicaState state, const SpaceLedger& ledger) {
   if (state == ReplicaState::repack_queued) {
     const bool has_space = (is_held(info) && info.space_class == SpaceClass::repack) ||
@@ -19,6 +23,7 @@ void apply_state(ReplicaInfo& info, ReplicaState state, const SpaceLedger& ledge
     state = has_space ? ReplicaState::repack : ReplicaState::cached;
   }
   info.state = state;
+  info.was_requested |= state == ReplicaState::recall;
   if (state == ReplicaState::ingest) info.space_class = SpaceClass::ingest;
   if (state == ReplicaState::repack) info.space_class = SpaceClass::repack;
   if (state == ReplicaState::recall || is_evictable(state)) info.space_class = SpaceClass::recall;
@@ -36,7 +41,8 @@ ReplicaTable::Queue* ReplicaTable::get_queue(const ReplicaInfo& info) {
     case ReplicaState::spare:
       return &spare_;
     case ReplicaState::cached:
-      return &cached_;
+    case ReplicaState::popular:
+      return &cached_[get_segment(info)];
     case ReplicaState::removed:
       return &removed_;
     default:
@@ -47,6 +53,7 @@ ReplicaTable::Queue* ReplicaTable::get_queue(const ReplicaInfo& info) {
 void ReplicaTable::count_replica(const ReplicaInfo& info, int sign) {
   used_bytes_ += sign * info.used_bytes;
   reference_count_ += sign * info.reference_count;
+  if (get_queue(info) == &cached_[get_segment(info)]) cached_bytes_[get_segment(info)] += sign * info.size;
   if (is_in_doubt(info.state)) in_doubt_count_ += sign;
   if (!is_held(info)) (info.state == ReplicaState::removed ? removed_bytes_ : evictable_bytes_) += sign * info.size;
 }
@@ -96,7 +103,11 @@ Status ReplicaTable::reserve_replica(ReplicaKey key, SpaceClass space_class, int
     return make_error(ErrorCode::already_exists, "replica {} already exists", key.replica_id);
   }
   FTA_TRY(ledger_.reserve_bytes(space_class, 0, size, get_monotonic_s()));
-  add_entry({.key = key, .size = size, .space_class = space_class, .reference_count = 1});
+  add_entry({.key = key,
+             .size = size,
+             .space_class = space_class,
+             .reference_count = 1,
+             .was_requested = space_class != SpaceClass::ingest});
   return {};
 }
 
@@ -206,13 +217,15 @@ std::vector<ReplicaKey> ReplicaTable::claim_evictions(int64_t extra_bytes, size_
   const int64_t free_bytes = get_unclaimed_free_bytes();
   int64_t missing_bytes = extra_bytes + (free_bytes < get_headroom_bytes() ? 2 * get_headroom_bytes() - free_bytes : 0);
   std::vector<ReplicaKey> keys;
-  for (Queue* queue : {&eviction_requested_, &spare_, &cached_}) {
-    while (!queue->empty() && keys.size() < limit && (missing_bytes > 0 || queue == &eviction_requested_)) {
-      Entry& entry = queue->front();
-      update_entry(entry, [&] { entry.is_claimed = true; });
-      missing_bytes -= entry.size;
-      keys.push_back(entry.key);
-    }
+  while (keys.size() < limit) {
+    Queue* queue = &eviction_requested_;
+    if (queue->empty() && missing_bytes > 0)
+      queue = spare_.empty() ? &cached_[select_victim_segment(cached_bytes_)] : &spare_;
+    if (queue->empty()) break;
+    Entry& entry = queue->front();
+    update_entry(entry, [&] { entry.is_claimed = true; });
+    missing_bytes -= entry.size;
+    keys.push_back(entry.key);
   }
   return keys;
 }

@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "buffer/cache_segments.h"
 #include "buffer/space_ledger.h"
 #include "catalog/node_operations.h"
 #include "catalog/replica_operations.h"
@@ -20,7 +21,8 @@ using catalog::ReplicaKey;
 using catalog::ReplicaState;
 
 inline bool is_evictable(ReplicaState state) {
-  return state == ReplicaState::cached || state == ReplicaState::spare || state == ReplicaState::eviction_requested;
+  return state == ReplicaState::cached || state == ReplicaState::popular || state == ReplicaState::spare ||
+         state == ReplicaState::eviction_requested;
 }
 
 // True if the catalog's records are incomplete or disagree. No notice follows when that ends.
@@ -43,7 +45,8 @@ struct ReplicaInfo {
   bool is_complete = false;
   bool is_claimed = false;  // By claim_evictions or claim_removed.
   bool needs_copy = false;
-  bool is_lost = false;  // Removed because it is corrupt: quarantine it.
+  bool was_requested = false;  // It was pinned, or came from tape.
+  bool is_lost = false;        // Removed because it is corrupt: quarantine it.
 };
 
 // Thread-safe. `removed` is a final state, and a replica leaves the table only when it has left the disk.
@@ -79,7 +82,7 @@ class ReplicaTable {
 
   // True if the headroom is used up.
   bool needs_eviction() const;
-  // Claims up to `limit` unreferenced replicas: those that a user asked to evict, then spare and least recently used
+  // Claims up to `limit` unreferenced replicas: those that a user asked to evict, then spare and cached
   // ones until the headroom is restored and `extra_bytes` more are free. They admit no reader until cancel_claim.
   std::vector<ReplicaKey> claim_evictions(int64_t extra_bytes, size_t limit);
   // Waits for unreferenced removed replicas, and claims up to `limit`. Returns none if `stop` is requested.
@@ -124,7 +127,9 @@ class ReplicaTable {
   SpaceLedger ledger_;
   std::unordered_map<ReplicaId, Entry> entries_;
   // The unreferenced, unclaimed replicas in each state, oldest first.
-  Queue uploading_, eviction_requested_, spare_, cached_, removed_, in_doubt_;
+  Queue uploading_, eviction_requested_, spare_, removed_, in_doubt_;
+  std::array<Queue, kCacheSegmentCount> cached_;
+  SegmentBytes cached_bytes_{};
   std::deque<ReplicaId> copy_requests_;
   int64_t used_bytes_ = 0;
   int64_t evictable_bytes_ = 0;  // Not held, and not removed.

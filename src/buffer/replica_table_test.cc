@@ -42,6 +42,15 @@ TEST_F(ReplicaTableTest, EvictsRequestedThenSpareThenLeastRecentlyUsed) {
   EXPECT_THAT(claim_evictions(1000), ElementsAre(3, 2, 1));
 }
 
+TEST_F(ReplicaTableTest, EvictsFromTheSegmentThatMostExceedsItsShare) {
+  table.insert(make_key(1), 100, ReplicaState::popular);
+  table.insert(make_key(2), 100, ReplicaState::cached);
+  table.insert(make_key(3), 100, ReplicaState::recall);
+  table.set_state(ReplicaId{3}, ReplicaState::cached);
+  table.insert(make_key(4), 1, ReplicaState::cached);
+  EXPECT_THAT(claim_evictions(1000), ElementsAre(2, 3, 1, 4));
+}
+
 TEST_F(ReplicaTableTest, ReplicasInDoubtAreKeptAndResolvedInTurn) {
   table.insert(make_key(1), 100, ReplicaState::unexplained);
   table.insert(make_key(2), 100, ReplicaState::disputed);

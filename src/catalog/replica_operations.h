@@ -14,13 +14,14 @@ namespace fta::catalog {
 // repack_queued       a healthy tape copy is being rewritten: keep it if the repack class has space, else `cached`
 // recall              needed: pinned
 // cached              evictable
+// popular             evictable, and its dataset is a PopularDataset. Only a notice says so; other answers say `cached`
 // spare               evictable, and another node has a replica: evict it first
 // eviction_requested  evictable, and a user asked: evict it as soon as no reader uses it
 // removed             an order or a tombstone says so (R7, R10): unlink it once no reader uses it
 // disputed            members or records disagree about its file or tapes: keep it under an alarm, and resolve it again
 // unexplained         its row or its file's is missing, with no order or tombstone: the same
 // unknown             the catalog has never issued this file id: keep the data and call halt_cluster
-BOOST_DEFINE_ENUM_CLASS(ReplicaState, uploading, ingest, repack, repack_queued, recall, cached, spare,
+BOOST_DEFINE_ENUM_CLASS(ReplicaState, uploading, ingest, repack, repack_queued, recall, cached, popular, spare,
                         eviction_requested, removed, disputed, unexplained, unknown)
 
 struct ReplicaKey {

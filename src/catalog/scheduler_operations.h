@@ -105,10 +105,11 @@ struct LibraryCost {
   LibraryId library_id;
   int read_cost = 0;
   bool has_spare_drives = false;  // Lets its write mounts wait for their own datasets; see ClaimArchiveJobs.
-  FTA_FIELDS(LibraryCost, library_id, read_cost, has_spare_drives)
+  double prefetch_horizon_s = 0;  // A prefetch must repay its drive time within this time.
+  FTA_FIELDS(LibraryCost, library_id, read_cost, has_spare_drives, prefetch_horizon_s)
 };
 
-// The largest stage request whose jobs are interactive.
+// The largest stage request that always counts as small.
 constexpr int64_t kSmallRequestFileCount = 10;
 
 // A decision that no longer applies is skipped; the next view shows what took effect.
@@ -129,8 +130,9 @@ struct ApplyDecisions {
   // one job, so its repack would otherwise wait for pins to expire.
   std::vector<TapeId> unblocked_tape_ids;
   int64_t small_request_file_count = kSmallRequestFileCount;
+  double popularity_window_s = 0;  // See PopularDataset. Zero: no dataset is popular.
   FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, suffix_repack_tape_ids, library_costs,
-             blocked_users, expedited_tape_ids, unblocked_tape_ids, small_request_file_count)
+             blocked_users, expedited_tape_ids, unblocked_tape_ids, small_request_file_count, popularity_window_s)
 };
 
 // Moves up to 2,000 of the tape's recalls to other usable copies. A repeat can move the next 2,000.

@@ -157,7 +157,8 @@ struct ArchiveClaim {
   std::vector<ArchiveJob> jobs;
   bool is_tape_full = false;  // The next job does not fit in tape_free_bytes.
   bool is_waiting = false;    // The queue has jobs, which are left to other tapes for now.
-  FTA_FIELDS(ArchiveClaim, jobs, is_tape_full, is_waiting)
+  bool is_batch = false;      // The mount writes new files in a library without spare drives.
+  FTA_FIELDS(ArchiveClaim, jobs, is_tape_full, is_waiting, is_batch)
 };
 
 // Claims jobs of one dataset, oldest first, and continues with further datasets while the claim is under min_bytes.
@@ -176,11 +177,14 @@ struct ClaimArchiveJobs {
   int max_file_count = 0;
   int64_t min_bytes = 0;
   int64_t max_bytes = 0;
+  // For a batch, max_bytes grows to this, less batch_bytes_per_s for each second that the claim's first job has waited.
+  int64_t max_batch_bytes = 0;
+  int64_t batch_bytes_per_s = 0;
   int64_t tape_free_bytes = 0;  // Less the jobs that are claimed and not yet written.
   int64_t framing_bytes = 0;    // Upper bound per file, excluding path and data framing.
   double framing_ratio = 0;     // Upper bound of framing bytes per payload byte. The path is charged twice.
-  FTA_FIELDS(ClaimArchiveJobs, mount_id, claim_id, max_bypass_s, max_file_count, min_bytes, max_bytes, tape_free_bytes,
-             framing_bytes, framing_ratio)
+  FTA_FIELDS(ClaimArchiveJobs, mount_id, claim_id, max_bypass_s, max_file_count, min_bytes, max_bytes, max_batch_bytes,
+             batch_bytes_per_s, tape_free_bytes, framing_bytes, framing_ratio)
 };
 
 // Returns a claimed job whose source could not be read; it is queued again after retry_delay_s, which must not
@@ -220,7 +224,8 @@ struct RecordSegments {
 struct RecallJob {
   Segment segment;
   SpaceClass space_class = SpaceClass::recall;
-  FTA_FIELDS(RecallJob, segment, space_class)
+  double age_s = 0;
+  FTA_FIELDS(RecallJob, segment, space_class, age_s)
 };
 
 // The mount's queue from `start_position` on, in position order, less the jobs of blocked users, and of
@@ -232,6 +237,31 @@ struct GetRecallJobs {
   int64_t start_position = 0;
   int limit = 0;
   FTA_FIELDS(GetRecallJobs, mount_id, start_position, limit)
+};
+
+// A dataset with at least two stage requests within ApplyDecisions::popularity_window_s.
+struct PopularDataset {
+  int request_count = 0;  // In the last observed_s; at most 16.
+  double observed_s = 0;
+  int file_count = 0;  // In the directory of one of the segments.
+  std::vector<Segment> segments;
+  FTA_FIELDS(PopularDataset, request_count, observed_s, file_count, segments)
+};
+
+struct PrefetchOffer {
+  double horizon_s = 0;  // Of the library's LibraryCost, like has_spare_drives.
+  bool has_spare_drives = false;
+  std::vector<PopularDataset> datasets;
+  FTA_FIELDS(PrefetchOffer, horizon_s, has_spare_drives, datasets)
+};
+
+// The files of popular datasets that have neither a replica nor a recall job, among the 100 segments on each side of
+// `position` on the mount's tape. The mount may publish them like recalls.
+struct GetPrefetchOffer {
+  FTA_OPERATION(get_prefetch_offer, batched, PrefetchOffer)
+  MountId mount_id;
+  int64_t position = 0;
+  FTA_FIELDS(GetPrefetchOffer, mount_id, position)
 };
 
 // A segment could not be read, in a read or verify mount; end a read mount after a drive error, so that the next

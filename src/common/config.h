@@ -100,6 +100,9 @@ struct TapeSettings {
   double full_locate_s = 2;
   double flush_s = 0.1;
   double library_scan_interval_s = 600;  // How often a tape server looks for missing and short tapes.
+
+  // The overhead of an average mount: load, locate, rewind and unload.
+  double get_cycle_s() const { return mount_s + unmount_s + full_locate_s; }
   FTA_FIELDS(TapeSettings, tape_capacity_bytes, drive_rate_bytes_per_s, mount_s, unmount_s, full_locate_s, flush_s,
              library_scan_interval_s)
 };
@@ -109,9 +112,10 @@ BOOST_DEFINE_ENUM_CLASS(SchedulingPolicy, adaptive, fifo, cta)
 
 struct SchedulerSettings {
   SchedulingPolicy scheduling_policy = SchedulingPolicy::adaptive;
+  double archive_deadline_s = 0;  // Zero: derived from the drive's timings; see tape/session_limits.h.
   double reclaim_deadline_s = 90 * 86'400;
   double tape_verify_interval_s = 365 * 86'400;  // Zero: never.
-  FTA_FIELDS(SchedulerSettings, scheduling_policy, reclaim_deadline_s, tape_verify_interval_s)
+  FTA_FIELDS(SchedulerSettings, scheduling_policy, archive_deadline_s, reclaim_deadline_s, tape_verify_interval_s)
 };
 
 struct MaintenanceSettings {

@@ -47,7 +47,7 @@ void add_baseline_demands(const ClusterState& state, const std::vector<std::stri
       state.settings.scheduling_policy == SchedulingPolicy::cta && state.tuning.is_cta_interactive_first;
   for (Demand& demand : list_read_demands(state, blocked_users)) {
     if (!demand.is_running && !is_due(state, *demand.queue, 1, true)) continue;
-    const int rank = has_priorities && is_interactive(*demand.queue) ? 2 : 0;
+    const int rank = has_priorities && demand.queue->min_request_file_count <= catalog::kSmallRequestFileCount ? 2 : 0;
     demand.priority = get_priority(state, rank, state.get_age_s(demand.queue->oldest_at_s));
     demands.push_back(demand);
   }

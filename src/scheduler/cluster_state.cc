@@ -23,6 +23,8 @@ Tuning adapt_tuning(SchedulingPolicy policy, Tuning tuning) {
   tuning.empty_drive_share = 0;
   tuning.library_cost_scale = 0;
   tuning.should_steal_reads = false;
+  tuning.should_bind_late = false;
+  tuning.popularity_window_cycles = 0;
   tuning.should_expedite_reads = false;
   return tuning;
 }
@@ -30,8 +32,7 @@ Tuning adapt_tuning(SchedulingPolicy policy, Tuning tuning) {
 }  // namespace
 
 DriveModel::DriveModel(const TapeSettings& tape_settings)
-    : timings(tape_settings),
-      cycle_s(std::max(kMinCycleS, timings.mount_s + timings.unmount_s + timings.full_locate_s)) {}
+    : timings(tape_settings), cycle_s(std::max(kMinCycleS, timings.get_cycle_s())) {}
 
 double DriveModel::get_transfer_s(double byte_count, double file_count) const {
   return byte_count / timings.drive_rate_bytes_per_s + file_count * kFileOverheadS;
@@ -236,6 +237,11 @@ double ClusterState::get_write_slowdown(const PoolState& pool) const {
   const double prior_s = model.cycle_s / 10;  // Returns the estimate to 1 while nothing is written.
   return std::clamp((pool.write_times.observed_s + prior_s) / (pool.write_times.nominal_s + prior_s), 1.0,
                     kMaxWriteSlowdown);
+}
+
+bool ClusterState::has_spare_drives(LibraryId library_id) const {
+  const LibraryState& library = libraries.at(library_id);
+  return library.idle_drive_count > tuning.spare_drive_share * library.usable_drive_count;
 }
 
 int ClusterState::count_usable_drives(LibraryId library_id) const {

@@ -22,6 +22,8 @@ struct DriveModel {
   explicit DriveModel(const TapeSettings& tape_settings);
   double get_transfer_s(double byte_count, double file_count = 0) const;
   double get_locate_s(int64_t distance, const catalog::TapeInfo& tape) const;
+  // False if a mount takes about as long as the catalog calls that could save it.
+  bool has_costly_mounts() const { return timings.get_cycle_s() >= 2; }
 
   TapeSettings timings;
   double cycle_s;  // The overhead of an average mount: load, locate, rewind and unload.
@@ -90,6 +92,7 @@ class ClusterState {
   const TapeState* find_tape(TapeId tape_id) const;
   // False while the tape is disabled, waits for a retry, or has no usable drive in its library.
   bool is_mountable(const TapeState& tape) const;
+  bool has_spare_drives(LibraryId library_id) const;
   int count_usable_drives(LibraryId library_id) const;
   int count_usable_drives(const PoolState& pool) const;
   // The nominal rate divided by the rate that the pool's write mounts reach; at least 1.

@@ -19,6 +19,7 @@ struct Demand {
   const TapeState* tape = nullptr;      // Null for a new write mount, which gets its tape together with its drive.
   PoolId pool_id;                       // Write mounts only.
   const QueueSummary* queue = nullptr;  // Read mounts only.
+  double bulk_fraction = 1;  // Read mounts only. From 0 for a user with a few files outstanding, to 1 for a campaign.
   bool is_running = false;
   // The wait so far, as a fraction of what its class should wait at most. Zero: a running mount that is surplus.
   double priority = 0;

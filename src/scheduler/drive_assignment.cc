@@ -8,6 +8,15 @@
 namespace fta::scheduler {
 namespace {
 
+constexpr double kPrefetchPriority = 0.3;
+constexpr double kInterruptedWriteCycles = 5;  // Reads up to this length count as short on a partly written tape.
+
+// No demand waits for an unload that has taken longer than any should.
+bool will_be_empty(const ClusterState& state, const DriveInfo& drive) {
+  return drive.is_usable && drive.mount && drive.mount->kind == MountKind::unload &&
+         state.get_age_s(drive.mount->created_at_s) < state.model.cycle_s;
+}
+
 // The drive-seconds that giving an idle drive to another tape costs, now and later.
 double get_unload_cost_s(const ClusterState& state, const DriveInfo& drive) {
   const TapeState* tape = state.find_tape(drive.loaded_tape_id);
@@ -26,6 +35,7 @@ class DriveAssigner {
     std::vector<std::pair<double, const DriveInfo*>> idle_drives;
     for (const DriveInfo& drive : state.drives) {
       if (drive.is_usable && !drive.mount) idle_drives.emplace_back(-get_unload_cost_s(state, drive), &drive);
+      unloading_counts_[drive.library_id] += will_be_empty(state, drive);
     }
     std::ranges::sort(idle_drives);
     for (const auto& [rank, drive] : idle_drives) assignment_.idle_drives[drive->library_id].push_back(drive);
@@ -68,7 +78,8 @@ class DriveAssigner {
       const bool is_loaded =
           demand.tape != nullptr ? demand.tape->is_loaded_and_idle() : loaded_write_tape_counts[demand.pool_id]-- > 0;
       const double factor = is_loaded ? state_.tuning.loaded_tape_factor : 1;
-      const bool is_first = factor > 1 && demand.remaining_s < state_.model.cycle_s;
+      const double first_cycles = demand.tape != nullptr && demand.tape->is_appendable() ? kInterruptedWriteCycles : 1;
+      const bool is_first = factor > 1 && demand.remaining_s < first_cycles * state_.model.cycle_s;
       ranks.emplace_back(std::max(is_first ? kGuaranteedPriority / 2 : 0, factor * demand.priority), &demand);
     }
     std::ranges::stable_sort(ranks, std::greater{}, [](const auto& rank) { return rank.first; });
@@ -110,6 +121,12 @@ class DriveAssigner {
     assignment_.unserved_demands.emplace_back(demand).tape = tapes.front();
   }
 
+  // False if it is empty, or if its status is outdated and another drive has the tape.
+  bool can_unload(const DriveInfo& drive) const {
+    const TapeState* tape = state_.find_tape(drive.loaded_tape_id);
+    return tape != nullptr && tape->drive == &drive;
+  }
+
   bool try_mount(const Demand& demand, const TapeState& tape) {
     std::vector<const DriveInfo*>& drives = assignment_.idle_drives[tape.library_id];
     const int usable_count = state_.libraries.at(tape.library_id).usable_drive_count;
@@ -121,10 +138,21 @@ class DriveAssigner {
     const auto drive = std::find_if(drives.rbegin(), drives.rend(), [&](const DriveInfo* candidate) {
       return tape.drive != nullptr ? candidate == tape.drive : !has_failed(candidate);
     });
+    // A rewind and an unload take over half a cycle, in which more urgent work can arrive. So this only
+    // unloads, and the next empty drive goes to the demand that is first by then.
+    const bool is_deferred = tape.drive == nullptr && !is_background && state_.tuning.should_bind_late &&
+                             state_.model.has_costly_mounts() && (drive == drives.rend() || can_unload(**drive));
+    if (is_deferred && unloading_counts_[tape.library_id] > 0) {
+      --unloading_counts_[tape.library_id];
+      ++assignment_.awaited_unload_counts[tape.library_id];
+      record_mount(demand, tape);
+      return true;
+    }
     if (drive == drives.rend()) return false;
-    const MountKind kind = has_failed(*drive) ? MountKind::unload : demand.kind;
-    assignment_.mounts.push_back(
-        {(*drive)->drive_id, tape.tape_id, kind, kind == MountKind::write && demand.is_repack});
+    const bool only_unloads = is_deferred && demand.priority < kGuaranteedPriority;
+    const MountKind kind = only_unloads || has_failed(*drive) ? MountKind::unload : demand.kind;
+    assignment_.mounts.push_back({(*drive)->drive_id, only_unloads ? (*drive)->loaded_tape_id : tape.tape_id, kind,
+                                  kind == MountKind::write && demand.is_repack});
     drives.erase(std::next(drive).base());
     record_mount(demand, tape);
     return true;
@@ -136,6 +164,7 @@ class DriveAssigner {
   std::map<std::pair<PoolId, bool>, std::vector<const TapeState*>> write_tapes_;
   std::array<int64_t, 2> available_bytes_{};  // Indexed by is_repack, like read_counts_.
   std::array<int, 2> read_counts_{};
+  std::map<LibraryId, int> unloading_counts_;  // Of the unloads that no demand waits for yet.
   const int max_repack_read_count_ = get_max_repack_read_count(state_);
 };
 
@@ -149,6 +178,10 @@ struct LibraryMounts {
   int ending_count = 0;                  // Drives that will be idle sooner than a preemption could pay.
   std::vector<RunningMount> candidates;  // The others, by ascending priority.
 };
+
+bool is_prefetching(const ClusterState& state, const catalog::MountInfo& mount) {
+  return mount.kind == MountKind::read && !state.recall_queues.contains(mount.tape_id);
+}
 
 std::map<LibraryId, LibraryMounts> list_running_mounts(const ClusterState& state, const std::vector<Demand>& demands) {
   std::vector<const Demand*> drive_demands(state.drives.size());
@@ -167,9 +200,10 @@ std::map<LibraryId, LibraryMounts> list_running_mounts(const ClusterState& state
     if (drive.mount->should_stop || is_short || (demand != nullptr && demand->remaining_s < state.model.cycle_s / 2)) {
       ++library.ending_count;
     } else {
-      library.candidates.push_back({.mount = &*drive.mount,
-                                    .priority = demand != nullptr ? demand->priority : 0,
-                                    .age_s = state.get_age_s(drive.mount->created_at_s)});
+      library.candidates.push_back(
+          {.mount = &*drive.mount,
+           .priority = demand != nullptr ? demand->priority : kPrefetchPriority * is_prefetching(state, *drive.mount),
+           .age_s = state.get_age_s(drive.mount->created_at_s)});
     }
   }
   for (auto& [library_id, library] : libraries)
@@ -204,6 +238,7 @@ std::vector<MountId> select_preemptions(const ClusterState& state, const std::ve
                                         const Assignment& assignment) {
   const Tuning& tuning = state.tuning;
   std::map<LibraryId, LibraryMounts> libraries = list_running_mounts(state, demands);
+  for (const auto& [library_id, count] : assignment.awaited_unload_counts) libraries[library_id].ending_count -= count;
   std::vector<MountId> mount_ids;
   std::unordered_set<const TapeState*> read_tapes;
   for (const Demand& demand : assignment.unserved_demands) {

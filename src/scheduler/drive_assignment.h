@@ -10,6 +10,7 @@ struct Assignment {
   std::vector<Demand> unserved_demands;  // Those that got no drive, by descending priority.
   // The usable drives that remain without a mount, by library. The last is the cheapest to give to another tape.
   std::map<LibraryId, std::vector<const DriveInfo*>> idle_drives;
+  std::map<LibraryId, int> awaited_unload_counts;  // The running unloads whose drives are needed by other demands.
 };
 
 // Gives the idle drives to the demands in priority order. No drive or tape is used twice, and no read starts unless

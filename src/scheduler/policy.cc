@@ -12,7 +12,10 @@ namespace {
 
 constexpr size_t kMaxReroutedTapes = 4;  // Per tick. Each moves up to 2,000 jobs.
 constexpr int kUnusableLibraryCost = 1000;
-constexpr int kMaxLoadCost = 19;  // Under the catalog's discount for a tape that already has a queue.
+constexpr int kMaxLoadCost = 19;                  // Under the catalog's discount for a tape that already has a queue.
+constexpr double kMinExpeditedSweepCycles = 2.5;  // Interrupting a shorter sweep costs more locates than it is worth.
+constexpr double kPopularReadShare = 0.02;  // Of all drives' rate; assumed to flow through the popular cache segment.
+constexpr double kBalanceIntervalCycles = 0.03;
 
 // Returns true at most once per `interval_s` for each tape: for orders that may have no effect.
 bool try_order(std::unordered_map<TapeId, double>& ordered_at_s, TapeId tape_id, double now_s, double interval_s) {
@@ -22,12 +25,32 @@ bool try_order(std::unordered_map<TapeId, double>& ordered_at_s, TapeId tape_id,
   return true;
 }
 
+// The priority from which work gets a drive in the library.
+double get_max_waiting_priority(const Assignment& assignment, LibraryId library_id) {
+  const auto demand = std::ranges::find_if(assignment.unserved_demands, [&](const Demand& candidate) {
+    return candidate.tape->library_id == library_id && candidate.tape->drive == nullptr;
+  });
+  return demand == assignment.unserved_demands.end() ? 0 : demand->priority;
+}
+
+// Drive time is worth more while urgent work waits, and a prefetched file must be requested before it is evicted.
+// `max_priority` is that of the demands that wait for a drive. It is rounded, so that the stored value rarely changes.
+double get_prefetch_horizon_s(const ClusterState& state, double max_priority) {
+  const Tuning& tuning = state.tuning;
+  const double horizon_cycles = std::lerp(tuning.max_prefetch_horizon_cycles, tuning.min_prefetch_horizon_cycles,
+                                          std::min(1.0, std::round(8 * max_priority) / 8));
+  const double residence_s = state.model.get_transfer_s(state.buffer.recall_available_bytes) /
+                             (kPopularReadShare * std::max(1, state.usable_drive_count));
+  return std::min(horizon_cycles, std::floor(residence_s / state.model.cycle_s)) * state.model.cycle_s;
+}
+
 // A library's cost grows with its busy drives, and then with the work that waits for a drive.
 std::vector<catalog::LibraryCost> compute_library_costs(const ClusterState& state, const Assignment& assignment) {
   std::map<LibraryId, double> waiting_s;
   for (const Demand& demand : assignment.unserved_demands) {
     const double work_s = state.model.cycle_s + (demand.kind == MountKind::read ? demand.remaining_s : 0);
-    waiting_s[demand.tape->library_id] += work_s * std::min(1.0, demand.priority);
+    const bool is_recall = demand.kind == MountKind::read && !demand.is_repack;
+    waiting_s[demand.tape->library_id] += work_s * (is_recall ? 1 : std::min(1.0, demand.priority));
   }
   std::map<LibraryId, double> loads;
   double min_load = std::numeric_limits<double>::max();
@@ -40,26 +63,30 @@ std::vector<catalog::LibraryCost> compute_library_costs(const ClusterState& stat
   std::vector<catalog::LibraryCost> costs;
   for (const auto& [library_id, library] : state.libraries) {
     const double load_cost = std::ceil(state.tuning.library_cost_scale * (loads[library_id] - min_load));
-    const bool has_spare_drives =
-        library.idle_drive_count > state.tuning.spare_drive_share * library.usable_drive_count;
     costs.push_back({library_id,
                      library.usable_drive_count == 0 ? kUnusableLibraryCost
                                                      : static_cast<int>(std::min<double>(load_cost, kMaxLoadCost)),
-                     has_spare_drives});
+                     state.has_spare_drives(library_id),
+                     get_prefetch_horizon_s(state, get_max_waiting_priority(assignment, library_id))});
   }
   return costs;
 }
 
-// Returns the tapes on which an interactive job would otherwise wait for a long sweep.
-std::vector<TapeId> select_expedited_tapes(const ClusterState& state, const std::vector<Demand>& demands) {
+// Selects the tapes on which an interactive job would otherwise wait for a long sweep.
+void expedite_tapes(const ClusterState& state, const std::vector<Demand>& demands, catalog::ApplyDecisions& decisions) {
   std::set<TapeId> tape_ids;
   for (const Demand& demand : demands) {
-    if (demand.kind == MountKind::read && demand.is_running && is_interactive(*demand.queue) &&
-        demand.remaining_s > state.model.cycle_s) {
-      tape_ids.insert(demand.tape->tape_id);
+    if (demand.kind != MountKind::read || !demand.is_running || demand.bulk_fraction >= 0.5 ||
+        demand.remaining_s <= kMinExpeditedSweepCycles * state.model.cycle_s) {
+      continue;
     }
+    const int64_t file_count = demand.queue->min_request_file_count;
+    const auto is_longer = [&](const QueueSummary& queue) { return queue.job_count > file_count; };
+    if (std::ranges::none_of(state.recall_queues.at(demand.tape->tape_id), is_longer)) continue;
+    tape_ids.insert(demand.tape->tape_id);
+    decisions.small_request_file_count = std::max(decisions.small_request_file_count, file_count);
   }
-  return {tape_ids.begin(), tape_ids.end()};
+  decisions.expedited_tape_ids.assign(tape_ids.begin(), tape_ids.end());
 }
 
 std::vector<TapeId> select_unblocked_tapes(const ClusterState& state, const std::vector<std::string>& blocked_users) {
@@ -123,12 +150,15 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
   const Assignment assignment = assign_drives(state, demands);
   decisions.mounts = assignment.mounts;
   if (is_adaptive) decisions.stopped_mount_ids = select_preemptions(state, demands, assignment);
-  if (state.tuning.should_expedite_reads) decisions.expedited_tape_ids = select_expedited_tapes(state, demands);
+  if (state.tuning.should_expedite_reads) expedite_tapes(state, demands, decisions);
+  if (state.model.has_costly_mounts())
+    decisions.popularity_window_s = state.tuning.popularity_window_cycles * state.model.cycle_s;
   decisions.unblocked_tape_ids = select_unblocked_tapes(state, *decisions.blocked_users);
   decisions.library_costs = compute_library_costs(state, assignment);
   stop_obsolete_mounts(state, plan_, decisions);
   unload_tapes(state, assignment, decisions);
-  reroute_recalls(state, assignment, decisions);
+  reroute_unmountable_recalls(state, decisions);
+  balance_recalls(state, assignment, decisions);
   return decisions;
 }
 
@@ -153,14 +183,15 @@ void Policy::unload_tapes(const ClusterState& state, const Assignment& assignmen
   }
 }
 
-void Policy::reroute_recalls(const ClusterState& state, const Assignment& assignment,
-                             catalog::ApplyDecisions& decisions) {
-  const auto reroute = [&](TapeId tape_id, double interval_cycles) {
-    if (decisions.rerouted_tape_ids.size() >= kMaxReroutedTapes) return false;
-    if (!try_order(rerouted_at_s_, tape_id, state.now_s, interval_cycles * state.model.cycle_s)) return false;
-    decisions.rerouted_tape_ids.push_back(tape_id);
-    return true;
-  };
+bool Policy::try_reroute(const ClusterState& state, TapeId tape_id, double interval_cycles,
+                         catalog::ApplyDecisions& decisions) {
+  if (decisions.rerouted_tape_ids.size() >= kMaxReroutedTapes) return false;
+  if (!try_order(rerouted_at_s_, tape_id, state.now_s, interval_cycles * state.model.cycle_s)) return false;
+  decisions.rerouted_tape_ids.push_back(tape_id);
+  return true;
+}
+
+void Policy::reroute_unmountable_recalls(const ClusterState& state, catalog::ApplyDecisions& decisions) {
   // Least recently ordered first: the jobs of a tape may have no other usable copy, and then stay queued on it.
   std::vector<std::pair<double, TapeId>> unmountable_tapes;
   for (const auto& [tape_id, queues] : state.recall_queues) {
@@ -173,7 +204,11 @@ void Policy::reroute_recalls(const ClusterState& state, const Assignment& assign
   }
   const auto last = unmountable_tapes.begin() + std::min(kMaxReroutedTapes, unmountable_tapes.size());
   std::ranges::partial_sort(unmountable_tapes, last);
-  for (auto tape = unmountable_tapes.begin(); tape != last; ++tape) reroute(tape->second, 0.5);
+  for (auto tape = unmountable_tapes.begin(); tape != last; ++tape) try_reroute(state, tape->second, 0.5, decisions);
+}
+
+void Policy::balance_recalls(const ClusterState& state, const Assignment& assignment,
+                             catalog::ApplyDecisions& decisions) {
   if (!state.tuning.should_steal_reads || state.settings.tape_copies < 2) return;
   int idle_count = 0;
   for (const auto& [library_id, drives] : assignment.idle_drives) idle_count += drives.size();
@@ -182,7 +217,22 @@ void Policy::reroute_recalls(const ClusterState& state, const Assignment& assign
     const auto drives = assignment.idle_drives.find(demand.tape->library_id);
     const bool has_idle_drive = drives != assignment.idle_drives.end() && !drives->second.empty();
     if (demand.kind != MountKind::read || demand.tape->drive != nullptr || has_idle_drive) continue;
-    idle_count -= reroute(demand.tape->tape_id, 4);
+    idle_count -= try_reroute(state, demand.tape->tape_id, 4, decisions);
+  }
+  // Busy libraries serve the recalls in one common order. One tape moves at a time, so that its effect is seen first.
+  if (state.get_age_s(balanced_at_s_) < state.model.cycle_s * kBalanceIntervalCycles) return;
+  double min_priority = kGuaranteedPriority;
+  for (const auto& [library_id, library] : state.libraries) {
+    if (library.usable_drive_count > 0)
+      min_priority = std::min(min_priority, get_max_waiting_priority(assignment, library_id));
+  }
+  for (const Demand& demand : assignment.unserved_demands) {
+    if (demand.priority <= min_priority + state.tuning.balance_margin) break;
+    if (demand.kind != MountKind::read || demand.is_repack || demand.tape->drive != nullptr ||
+        !try_reroute(state, demand.tape->tape_id, 4, decisions))
+      continue;
+    balanced_at_s_ = state.now_s;
+    break;
   }
 }
 

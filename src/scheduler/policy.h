@@ -17,11 +17,15 @@ class Policy {
 
  private:
   void unload_tapes(const ClusterState& state, const Assignment& assignment, catalog::ApplyDecisions& decisions);
-  void reroute_recalls(const ClusterState& state, const Assignment& assignment, catalog::ApplyDecisions& decisions);
+  bool try_reroute(const ClusterState& state, TapeId tape_id, double interval_cycles,
+                   catalog::ApplyDecisions& decisions);
+  void reroute_unmountable_recalls(const ClusterState& state, catalog::ApplyDecisions& decisions);
+  void balance_recalls(const ClusterState& state, const Assignment& assignment, catalog::ApplyDecisions& decisions);
 
   FairShare fair_share_;
   ReclaimPlan plan_;
   std::optional<double> planned_at_s_;
+  double balanced_at_s_ = 0;
   std::unordered_map<TapeId, double> rerouted_at_s_;
   std::unordered_map<TapeId, double> unloaded_at_s_;
 };

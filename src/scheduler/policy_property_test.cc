@@ -71,26 +71,34 @@ RC_GTEST_PROP(PolicyProperty, OrdersOnlyPossibleMounts, ()) {
   }
 }
 
+// A recall may wait for a drive that is being emptied, but only beside idle drives that would have to unload too.
 RC_GTEST_PROP(PolicyProperty, LeavesNoDriveIdleWhileItCouldServeARecall, ()) {
   TestCluster cluster;
   randomize_cluster(cluster);
+  const std::vector<catalog::MountDecision> mounts = cluster.decide_mounts().mounts;
   std::map<LibraryId, int> idle_counts;
+  std::map<LibraryId, int> empty_counts;
+  std::map<LibraryId, int> unloading_counts;
   std::set<TapeId> held_tape_ids;
   for (const DriveInfo& drive : cluster.view.drives) {
-    idle_counts[drive.library_id] += drive.is_usable && !drive.mount;
-    if (drive.mount || !drive.is_usable) held_tape_ids.insert(drive.loaded_tape_id);
-  }
-  for (const catalog::MountDecision& mount : cluster.decide_mounts().mounts) {
-    const DriveInfo& drive = cluster.view.drives.at(mount.drive_id.value - 1);
-    idle_counts[drive.library_id] -= drive.is_usable;
-    held_tape_ids.insert(mount.tape_id);
-    held_tape_ids.insert(drive.loaded_tape_id);
+    const auto order = std::ranges::find(mounts, drive.drive_id, &catalog::MountDecision::drive_id);
+    std::optional<catalog::MountInfo> mount = drive.mount;
+    if (order != mounts.end())
+      mount = {.kind = order->kind, .tape_id = order->tape_id, .created_at_s = cluster.view.now_s};
+    if (mount) held_tape_ids.insert(mount->tape_id);
+    if (mount || !drive.is_usable) held_tape_ids.insert(drive.loaded_tape_id);
+    if (!drive.is_usable) continue;
+    idle_counts[drive.library_id] += !mount;
+    empty_counts[drive.library_id] += !mount && !drive.loaded_tape_id;
+    unloading_counts[drive.library_id] += mount && mount->kind == MountKind::unload &&
+                                          cluster.view.now_s - mount->created_at_s < cluster.settings.get_cycle_s();
   }
   for (const QueueSummary& queue : cluster.view.queues) {
     if (queue.kind != QueueKind::recall || queue.user.empty()) continue;
     const catalog::TapeInfo& tape = cluster.view.tapes.at(queue.key - 1);
-    if (tape.is_disabled || tape.retry_at_s || held_tape_ids.contains(tape.tape_id)) continue;
-    RC_ASSERT(idle_counts[tape.library_id] == 0);
+    if (tape.is_disabled || tape.retry_at_s || !held_tape_ids.insert(tape.tape_id).second) continue;
+    RC_ASSERT(empty_counts[tape.library_id] == 0);
+    if (unloading_counts[tape.library_id]-- <= 0) RC_ASSERT(idle_counts[tape.library_id] == 0);
   }
 }
 

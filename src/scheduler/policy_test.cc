@@ -57,7 +57,7 @@ TEST_F(PolicyTest, SizesWriteMountsFromTheObservedDriveRate) {
     }
     return 1 + Policy().decide_mounts(state).mounts.size();
   };
-  EXPECT_NEAR(count_mounts(catalog::DriveActivity::idle), 11, 1);
+  EXPECT_NEAR(count_mounts(catalog::DriveActivity::idle), 13, 1);
   EXPECT_NEAR(count_mounts(catalog::DriveActivity::wait_for_data), 40, 2);
 }
 
@@ -164,6 +164,48 @@ TEST_F(PolicyTest, ExpeditesASmallRequestOnATapeWithALongQueue) {
   EXPECT_THAT(decide_mounts().expedited_tape_ids, IsEmpty());
   add_queue(QueueKind::recall, tape_id.value, "b", 1);
   EXPECT_THAT(decide_mounts().expedited_tape_ids, ElementsAre(tape_id));
+}
+
+TEST_F(PolicyTest, ChoosesTheNextTapeOnlyWhenADriveIsEmpty) {
+  add_drives(1);
+  const TapeId old_tape_id = view.drives[0].loaded_tape_id = add_written_tape().tape_id;
+  add_recalls("campaign", 1000);
+  EXPECT_THAT(decide_tapes(MountKind::unload), ElementsAre(old_tape_id));
+  const TapeId urgent_tape_id = add_recalls("analyst", 1, 5);
+  view.drives[0].loaded_tape_id = {};
+  EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(urgent_tape_id));
+}
+
+TEST_F(PolicyTest, UnloadsOneDriveForOneDemand) {
+  add_drives(2);
+  add_mount(0, MountKind::unload, add_written_tape().tape_id, 0);
+  view.drives[1].loaded_tape_id = add_written_tape().tape_id;
+  add_recalls("a", 1);
+  EXPECT_THAT(decide_mounts().mounts, IsEmpty());
+}
+
+TEST_F(PolicyTest, OneMoreFileInARequestDoesNotOutweighItsAge) {
+  for (int file_count = 1; file_count < 200; ++file_count) {
+    TestCluster cluster;
+    cluster.add_drives(100);
+    for (int index = 1; index < 100; ++index) {
+      cluster.add_mount(index, MountKind::verify, cluster.add_written_tape().tape_id, 0);
+    }
+    cluster.add_recalls("a", file_count, 1);
+    const TapeId older_tape_id = cluster.add_recalls("b", file_count + 1, 2);
+    EXPECT_THAT(cluster.decide_tapes(MountKind::read), ElementsAre(older_tape_id)) << file_count;
+  }
+}
+
+TEST_F(PolicyTest, MovesTheMostUrgentRecallToALibraryWithLessUrgentWork) {
+  for (const int library : {1, 2}) {
+    add_drives(1, library);
+    add_mount(library - 1, MountKind::read, add_recalls("a", 100, 0, library), 0);
+  }
+  const TapeId tape_id = add_recalls("b", 1, 3);
+  EXPECT_THAT(decide_mounts().rerouted_tape_ids, ElementsAre(tape_id));
+  add_recalls("c", 1, 3, 2);
+  EXPECT_THAT(decide_mounts().rerouted_tape_ids, IsEmpty());
 }
 
 TEST_F(PolicyTest, MountsNothingThatCannotLand) {

@@ -10,14 +10,33 @@ constexpr double kMaxPinnedShare = 0.9;
 constexpr double kContendedFreeShare = 0.25;
 constexpr double kMaxRepairPriority = 0.3;
 
-// The wait that the oldest job will have had, relative to the target. Long queues count at most half the target of
-// their service time, so that they go first among equally old ones and cannot pass overdue ones.
+// The wait that the oldest job will have had, relative to the target. A campaign's service time counts for at most half
+// its target, so that a long queue goes first among equally old ones and cannot pass overdue ones. Delaying an
+// overdue small request frees little drive time, so its priority grows faster.
 double get_read_priority(const ClusterState& state, const Demand& demand, double target_wait_s) {
   const QueueSummary& queue = *demand.queue;
   const double service_s = demand.remaining_s + state.model.cycle_s / 2;
   const double efficiency = state.model.get_transfer_s(queue.byte_count, queue.job_count) / service_s;
-  const double wait_s = state.get_age_s(queue.oldest_at_s) + std::min(service_s, target_wait_s / 2);
-  return wait_s / target_wait_s * (1 + 0.1 * efficiency);
+  const double max_service_s = target_wait_s * (1 - demand.bulk_fraction / 2);
+  const double ratio = (state.get_age_s(queue.oldest_at_s) + std::min(service_s, max_service_s)) / target_wait_s;
+  return std::lerp(ratio + std::max(0.0, ratio - 1), ratio * (1 + 0.15 * (efficiency - 0.5)), demand.bulk_fraction);
+}
+
+struct UserBacklog {
+  int64_t job_count = 0;
+  int tape_count = 0;
+};
+
+// Rises smoothly with the larger of two measures, and is one half where that is 1. The first is the geometric mean of
+// the request's files and all that its user waits for. The second is the user's tapes per drive, which finds a campaign
+// that is split into small requests.
+double get_bulk_fraction(const ClusterState& state, const QueueSummary& queue, const UserBacklog& backlog) {
+  constexpr double kMinBulkTapeCount = 30;
+  const double request_count = queue.min_request_file_count;
+  const double file_count = std::sqrt(request_count * std::max<double>(request_count, backlog.job_count));
+  const double size = std::max(file_count / state.tuning.bulk_file_count,
+                               backlog.tape_count / (kMinBulkTapeCount + state.usable_drive_count));
+  return 1 - 1 / (1 + size * size * size * size);
 }
 
 Demand make_read_demand(const ClusterState& state, const TapeState& tape, const QueueSummary& queue,
@@ -79,10 +98,6 @@ std::vector<std::string> select_blocked_users(const ClusterState& state) {
   return blocked_users;
 }
 
-bool is_interactive(const QueueSummary& queue) {
-  return queue.min_request_file_count <= catalog::kSmallRequestFileCount;
-}
-
 std::vector<Demand> list_read_demands(const ClusterState& state, const std::vector<std::string>& blocked_users) {
   std::vector<Demand> demands;
   for (const auto& [tape_id, queues] : state.recall_queues) {
@@ -103,32 +118,44 @@ void add_read_demands(const ClusterState& state, const ReclaimPlan& plan, const 
   const Tuning& tuning = state.tuning;
   const double interactive_wait_s = tuning.interactive_wait_cycles * state.model.cycle_s;
   const double bulk_wait_s = tuning.bulk_wait_cycles * state.model.cycle_s;
-  std::map<std::string_view, std::vector<Demand>> interactive_demands;
-  std::map<std::string_view, std::vector<Demand>> bulk_demands;
+  std::unordered_map<std::string_view, UserBacklog> backlogs;
+  for (const auto& [tape_id, queues] : state.recall_queues) {
+    for (const QueueSummary& queue : queues) {
+      UserBacklog& backlog = backlogs[queue.user];
+      backlog.job_count += queue.job_count;
+      ++backlog.tape_count;
+    }
+  }
+  std::map<std::string_view, std::vector<Demand>> user_demands;
   std::vector<Demand> repack_demands;
   for (Demand& demand : list_read_demands(state, blocked_users)) {
-    const bool is_small = is_interactive(*demand.queue);
-    demand.priority = get_read_priority(state, demand, is_small ? interactive_wait_s : bulk_wait_s);
+    demand.bulk_fraction = get_bulk_fraction(state, *demand.queue, backlogs[demand.queue->user]);
+    demand.priority =
+        get_read_priority(state, demand, std::lerp(interactive_wait_s, bulk_wait_s, demand.bulk_fraction));
     if (demand.is_repack) {
       demand.priority =
           std::max(plan.get_priority(demand.tape->tape_id), std::min(demand.priority / 4, kMaxRepairPriority));
       repack_demands.push_back(demand);
     } else {
-      (is_small ? interactive_demands : bulk_demands)[demand.queue->user].push_back(demand);
+      user_demands[demand.queue->user].push_back(demand);
     }
   }
 
   const double drive_count = state.usable_drive_count;
-  for (auto& [user, user_demands] : interactive_demands) {
-    fair_share.add_demands(
-        {fmt::format("interactive/{}", user), tuning.interactive_share * drive_count, interactive_wait_s / 2},
-        std::move(user_demands), state.now_s, demands);
+  std::map<std::string_view, double> bulk_fractions;
+  double bulk_user_count = 0;
+  for (const auto& [user, own_demands] : user_demands) {
+    double& fraction = bulk_fractions[user];
+    for (const Demand& demand : own_demands) fraction += demand.bulk_fraction / own_demands.size();
+    bulk_user_count += fraction;
   }
   // Together the bulk users get at most half the drives' worth of shares, or many of them would delay all other work.
-  const double bulk_share = std::min(tuning.bulk_share, 0.5 / std::max<size_t>(1, bulk_demands.size()));
-  for (auto& [user, user_demands] : bulk_demands) {
-    fair_share.add_demands({fmt::format("bulk/{}", user), bulk_share * drive_count, bulk_wait_s},
-                           std::move(user_demands), state.now_s, demands);
+  const double bulk_share = std::min(tuning.bulk_share, 0.5 / std::max(1.0, bulk_user_count));
+  for (const auto& [user, fraction] : bulk_fractions) {
+    fair_share.add_demands(
+        {fmt::format("user/{}", user), std::lerp(tuning.interactive_share, bulk_share, fraction) * drive_count,
+         std::lerp(interactive_wait_s / 2, bulk_wait_s, fraction)},
+        std::move(user_demands[user]), state.now_s, demands);
   }
   fair_share.add_demands({"repack", tuning.repack_share * std::max(0.1, plan.max_priority) * drive_count, bulk_wait_s},
                          std::move(repack_demands), state.now_s, demands);

@@ -16,8 +16,6 @@ bool is_blocked(const ClusterState& state, const std::vector<std::string>& block
 bool should_unblock_tape(const ClusterState& state, const std::vector<std::string>& blocked_users,
                          const TapeState& tape);
 
-bool is_interactive(const QueueSummary& queue);
-
 // Returns a demand, with no priority yet, for each tape and user whose tape is mountable and whose files fit.
 std::vector<Demand> list_read_demands(const ClusterState& state, const std::vector<std::string>& blocked_users);
 

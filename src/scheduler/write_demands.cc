@@ -8,6 +8,8 @@ namespace fta::scheduler {
 namespace {
 
 constexpr double kMinWritePriority = 0.05;
+// From this fraction of its target on, the priority of ingest grows faster: its batches are about to get too short.
+constexpr double kLateIngestRatio = 0.8;
 constexpr double kRewritesPerRead = 1.25;  // Write mounts per pool. Above 1, so that a backlog shrinks.
 
 // Includes an upper bound of the framing.
@@ -46,6 +48,7 @@ std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id,
     if (index == demands.size())
       demands.push_back({.kind = MountKind::write, .is_repack = is_repack, .pool_id = pool_id});
     demands[index].priority = kMinWritePriority + wait_s / target_wait_s;
+    if (!is_repack) demands[index].priority += 2 * std::max(0.0, wait_s / target_wait_s - kLateIngestRatio);
   }
   return demands;
 }

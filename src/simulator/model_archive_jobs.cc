@@ -59,26 +59,46 @@ std::optional<size_t> ModelCatalog::select_dataset(ModelTape& tape, const Archiv
   return tape.dataset_indexes.emplace_back(oldest.dataset_index);
 }
 
+// The datasets are written in the order of their oldest jobs.
 std::vector<size_t> ModelCatalog::claim_jobs(ModelTape& tape, Claim& claim) {
+  std::vector<size_t> file_indexes = take_jobs(tape, claim);
+  std::map<size_t, double> oldest_times_s;  // By dataset.
+  for (const size_t index : file_indexes) {
+    oldest_times_s.try_emplace(files_[index].dataset_index,
+                               *files_[index].copies[get_pool_index(tape)].job_created_at_s);
+  }
+  std::ranges::stable_sort(file_indexes, {},
+                           [&](size_t index) { return oldest_times_s.at(files_[index].dataset_index); });
+  return file_indexes;
+}
+
+std::vector<size_t> ModelCatalog::take_jobs(ModelTape& tape, Claim& claim) {
   const size_t pool_index = get_pool_index(tape);
   const ArchiveQueue& queue = archive_queues_[{pool_index, claim.is_repack}];
-  const bool has_jobs = queue.find_oldest_job() != nullptr;
-  const std::optional<size_t> dataset_index = has_jobs ? select_dataset(tape, queue, claim) : std::nullopt;
-  claim.is_waiting = has_jobs && !dataset_index;
-  if (!dataset_index) return {};
+  claim.is_waiting = false;
+  claim.is_batch = !claim.is_repack && !library_costs_[tape.info.library_id].has_spare_drives;
   std::vector<size_t> file_indexes;
   int64_t claimed_bytes = 0;
-  while (const ArchiveJob* job = queue.find_oldest_job(dataset_index)) {
-    const size_t file_index = job->file_index;
-    const ModelFile& file = files_[file_index];
-    if (claimed_bytes > 0 && claimed_bytes + file.size > claim.max_bytes) break;
-    claim.is_tape_full = file.length > claim.tape_free_bytes;
-    if (claim.is_tape_full) break;
-    claim.tape_free_bytes -= file.length;
-    claimed_bytes += file.size;
-    unqueue_archive_job(file_index, pool_index);
-    summaries_.add_job(summarize_archive_job(file_index, pool_index, true));
-    file_indexes.push_back(file_index);
+  int64_t batch_bytes = claim.is_batch ? claim.size.max_batch_bytes : 0;
+  while (queue.find_oldest_job() != nullptr && claimed_bytes < std::max<int64_t>(1, claim.size.min_bytes)) {
+    const std::optional<size_t> dataset_index = select_dataset(tape, queue, claim);
+    claim.is_waiting = !dataset_index;
+    if (claim.is_waiting) break;
+    while (const ArchiveJob* job = queue.find_oldest_job(dataset_index)) {
+      const size_t file_index = job->file_index;
+      const ModelFile& file = files_[file_index];
+      const double age_s = now_s - job->created_at_s;
+      batch_bytes = std::min<int64_t>(batch_bytes, claim.size.max_batch_bytes - age_s * claim.size.batch_bytes_per_s);
+      if (claimed_bytes > 0 && claimed_bytes + file.size > std::max(claim.size.max_bytes, batch_bytes))
+        return file_indexes;
+      claim.is_tape_full = file.length > claim.tape_free_bytes;
+      if (claim.is_tape_full) return file_indexes;
+      claim.tape_free_bytes -= file.length;
+      claimed_bytes += file.size;
+      unqueue_archive_job(file_index, pool_index);
+      summaries_.add_job(summarize_archive_job(file_index, pool_index, true));
+      file_indexes.push_back(file_index);
+    }
   }
   return file_indexes;
 }

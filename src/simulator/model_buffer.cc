@@ -37,15 +37,21 @@ scheduler::BufferState ModelBuffer::get_state() const {
   return state;
 }
 
-void ModelBuffer::store_file(size_t file_index, int64_t size, std::optional<SpaceClass> space_class) {
+void ModelBuffer::store_file(size_t file_index, int64_t size, std::optional<SpaceClass> space_class,
+                             buffer::CacheSegment segment) {
   remove_file(file_index);
-  Replica replica{space_class == SpaceClass::ingest ? get_ingest_bytes(size) : size, space_class};
-  while (used_bytes_ + replica.byte_count > capacity_bytes_ && !cache_.empty()) remove_file(cache_.front());
+  Replica replica{space_class == SpaceClass::ingest ? get_ingest_bytes(size) : size, space_class, segment};
+  while (used_bytes_ + replica.byte_count > capacity_bytes_) {
+    const std::list<size_t>& victims = cache_[buffer::select_victim_segment(segment_bytes_)];
+    if (victims.empty()) break;
+    remove_file(victims.front());
+  }
   used_bytes_ += replica.byte_count;
   if (space_class) {
     class_bytes_[static_cast<size_t>(*space_class)] += replica.byte_count;
   } else {
-    replica.cache_entry = cache_.insert(cache_.end(), file_index);
+    replica.cache_entry = cache_[segment].insert(cache_[segment].end(), file_index);
+    segment_bytes_[segment] += size;
   }
   replicas_[file_index] = replica;
 }
@@ -58,7 +64,8 @@ void ModelBuffer::remove_file(size_t file_index) {
   if (replica.space_class) {
     class_bytes_[static_cast<size_t>(*replica.space_class)] -= replica.byte_count;
   } else {
-    cache_.erase(replica.cache_entry);
+    cache_[replica.segment].erase(replica.cache_entry);
+    segment_bytes_[replica.segment] -= replica.byte_count;
   }
   replicas_.erase(entry);
 }

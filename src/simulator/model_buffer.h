@@ -1,10 +1,11 @@
-// The disk buffer of the simulator: all nodes as one space ledger with a least-recently-used cache.
+// The disk buffer of the simulator: all nodes as one space ledger with one segmented cache.
 #pragma once
 
 #include <array>
 #include <list>
 #include <unordered_map>
 
+#include "buffer/cache_segments.h"
 #include "scheduler/cluster_state.h"
 
 namespace fta::simulator {
@@ -20,8 +21,10 @@ class ModelBuffer {
   scheduler::BufferState get_state() const;
   bool contains(size_t file_index) const { return replicas_.contains(file_index); }
 
-  // Stores the file, or changes who is charged for it. With no class it is evictable, and most recently used.
-  void store_file(size_t file_index, int64_t size, std::optional<SpaceClass> space_class);
+  // Stores the file, or changes who is charged for it. With no class it is evictable, and the most recently used of
+  // `segment`.
+  void store_file(size_t file_index, int64_t size, std::optional<SpaceClass> space_class,
+                  buffer::CacheSegment segment = buffer::kUnreadSegment);
   void remove_file(size_t file_index);
 
   // The size that a new file takes until it is archived.
@@ -31,6 +34,7 @@ class ModelBuffer {
   struct Replica {
     int64_t byte_count = 0;
     std::optional<SpaceClass> space_class;
+    buffer::CacheSegment segment = buffer::kUnreadSegment;
     std::list<size_t>::iterator cache_entry;
   };
 
@@ -41,7 +45,8 @@ class ModelBuffer {
   int64_t used_bytes_ = 0;
   std::array<int64_t, 3> class_bytes_{};
   std::unordered_map<size_t, Replica> replicas_;
-  std::list<size_t> cache_;  // The least recently used is first.
+  std::array<std::list<size_t>, buffer::kCacheSegmentCount> cache_;  // The least recently used is first.
+  buffer::SegmentBytes segment_bytes_{};
 };
 
 }  // namespace fta::simulator

@@ -53,6 +53,8 @@ void ModelCatalog::preload_files(const bench::Trace& trace) {
 
 size_t ModelCatalog::add_file(const std::string& path, int64_t size) {
   const auto dataset = dataset_indexes_.try_emplace(path.substr(0, path.rfind('/')), dataset_indexes_.size()).first;
+  datasets_.resize(dataset_indexes_.size());
+  ++datasets_[dataset->second].file_count;
   files_.push_back({.size = size,
                     .length = get_length(path, size),
                     .dataset_index = dataset->second,
@@ -72,14 +74,21 @@ bool ModelCatalog::put_file(const std::string& path, int64_t size) {
 }
 
 void ModelCatalog::recall_files(const std::string& user, const std::vector<std::string>& paths) {
+  std::vector<size_t> file_indexes;
   for (const std::string& path : paths) {
-    const auto entry = file_indexes_.find(path);
-    if (entry == file_indexes_.end()) continue;
-    if (!buffer.contains(entry->second)) {
-      files_[entry->second].requests.push_back({user, now_s, std::ssize(paths)});
+    if (const auto entry = file_indexes_.find(path); entry != file_indexes_.end())
+      file_indexes.push_back(entry->second);
+  }
+  record_dataset_requests(file_indexes);
+  for (const size_t file_index : file_indexes) {
+    files_[file_index].was_requested = true;
+    if (buffer.contains(file_index)) {
+      ++report.counts["buffer_hits"];
+    } else {
+      files_[file_index].requests.push_back({user, now_s, std::ssize(paths)});
       ++unfinished_count;
     }
-    reconcile_file(entry->second);
+    reconcile_file(file_index);
   }
 }
 
@@ -151,7 +160,9 @@ void ModelCatalog::reconcile_file(size_t file_index) {
   }
   if (buffer.contains(file_index)) {
     const SpaceClass space_class = file.is_archived ? SpaceClass::repack : SpaceClass::ingest;
-    buffer.store_file(file_index, file.size, has_all_copies ? std::nullopt : std::optional(space_class));
+    buffer.store_file(
+        file_index, file.size, has_all_copies ? std::nullopt : std::optional(space_class),
+        buffer::get_cache_segment(file.was_requested, find_popular_dataset(file.dataset_index).has_value()));
   } else if (!has_all_copies || !file.requests.empty()) {
     queue_recall(file_index, false);
   }
@@ -180,6 +191,8 @@ catalog::SchedulerView ModelCatalog::take_view() {
 
 void ModelCatalog::apply_decisions(const catalog::ApplyDecisions& decisions) {
   expedited_tape_ids_ = decisions.expedited_tape_ids;
+  small_request_file_count_ = decisions.small_request_file_count;
+  popularity_window_s_ = decisions.popularity_window_s;
   for (const catalog::LibraryCost& cost : decisions.library_costs) library_costs_[cost.library_id] = cost;
   for (const TapeId tape_id : decisions.rerouted_tape_ids) {
     for (const auto& [position, file_index] : std::map(get_tape(tape_id).recall_jobs)) queue_recall(file_index, true);

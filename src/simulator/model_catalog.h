@@ -7,6 +7,7 @@
 #include "bench/trace.h"
 #include "simulator/model_buffer.h"
 #include "simulator/model_queues.h"
+#include "tape/session_limits.h"
 
 namespace fta::simulator {
 
@@ -43,19 +44,26 @@ struct ModelFile {
   double acknowledged_at_s = 0;
   bool is_archived = false;
   bool is_deleted = false;
+  bool was_requested = false;
   std::vector<Copy> copies;  // By pool.
   std::vector<Request> requests;
   std::optional<catalog::QueueSummary> recall_job;
+};
+
+struct ModelDataset {
+  int file_count = 0;
+  std::vector<double> request_times_s;  // The last ones, in order.
 };
 
 // What a write mount asks for; see catalog::ClaimArchiveJobs.
 struct Claim {
   bool is_repack = false;
   double max_bypass_s = 0;
-  int64_t max_bytes = 0;
+  tape::ClaimSize size{};
   int64_t tape_free_bytes = 0;
   bool is_tape_full = false;
   bool is_waiting = false;
+  bool is_batch = false;
 };
 
 class ModelCatalog {
@@ -75,6 +83,9 @@ class ModelCatalog {
   void record_segments(ModelTape& tape, const std::deque<size_t>& file_indexes);
   // Returns the position and file of the job that a read mount serves next. Precondition: the tape has a job.
   std::pair<int64_t, size_t> select_recall_job(const ModelTape& tape, int64_t head_position) const;
+  catalog::PrefetchOffer get_prefetch_offer(const ModelTape& tape, int64_t position);
+  // The file id of the result is the file's index.
+  catalog::Segment describe_segment(size_t file_index, int64_t position) const;
   void publish_recall(size_t file_index);
   void recompute_min_file_bytes(const ModelTape& tape);
   ModelTape& change_tape(TapeId tape_id);  // The next view includes it.
@@ -105,10 +116,13 @@ class ModelCatalog {
   void remove_segment(ModelFile& file, size_t pool_index);
   void purge_file(size_t file_index);
   void reconcile_file(size_t file_index);
+  void record_dataset_requests(const std::vector<size_t>& file_indexes);
+  std::optional<catalog::PopularDataset> find_popular_dataset(size_t dataset_index) const;  // Without segments.
   void queue_recall(size_t file_index, bool is_rerouting);
   void remove_recall_job(ModelFile& file);
   int get_read_cost(const ModelTape& tape) const;
   std::optional<size_t> select_dataset(ModelTape& tape, const ArchiveQueue& queue, const Claim& claim);
+  std::vector<size_t> take_jobs(ModelTape& tape, Claim& claim);
   void queue_archive_job(size_t file_index, size_t pool_index);
   bool unqueue_archive_job(size_t file_index, size_t pool_index);
   catalog::QueueSummary summarize_archive_job(size_t file_index, size_t pool_index, bool is_held) const;
@@ -116,6 +130,7 @@ class ModelCatalog {
   const Settings settings_;
   std::vector<ModelTape> tapes_;
   std::vector<ModelFile> files_;
+  std::vector<ModelDataset> datasets_;
   std::map<std::string, size_t> file_indexes_;
   std::map<std::string, size_t> dataset_indexes_;
   std::map<std::pair<size_t, bool>, ArchiveQueue> archive_queues_;  // By pool index and is_repack.
@@ -123,6 +138,8 @@ class ModelCatalog {
   std::set<TapeId> changed_tape_ids_;
   std::map<LibraryId, catalog::LibraryCost> library_costs_;
   std::vector<TapeId> expedited_tape_ids_;
+  int64_t small_request_file_count_ = 0;
+  double popularity_window_s_ = 0;
   int64_t tick_ = 0;
 };
 

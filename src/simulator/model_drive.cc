@@ -24,6 +24,7 @@ void ModelDrive::start_mount(const catalog::MountDecision& decision, MountId mou
             .max_bypass_s = limits_.max_bypass_s,
             .tape_free_bytes = tape.info.capacity_bytes - tape.info.end_position};
   is_maintenance_done_ = false;
+  prefetch_plan_.reset();
   written_bytes_ = 0;
   worked_at_s_ = catalog_.now_s;
   ++catalog_.report.counts[fmt::format("{}_orders", get_name(decision.kind))];
@@ -82,8 +83,39 @@ std::optional<double> ModelDrive::begin_action() {
   return kind == MountKind::write ? begin_write(tape) : begin_maintenance(tape);
 }
 
+std::optional<catalog::Segment> ModelDrive::select_prefetch(const ModelTape& tape) {
+  constexpr size_t kJobPageSize = 48;
+  std::deque<catalog::RecallJob> jobs;
+  if (!tape.recall_jobs.empty()) {
+    const int64_t position = catalog_.select_recall_job(tape, info.head_position).first;
+    if (!prefetch_plan_)
+      prefetch_plan_.emplace(model_.timings, tape.info.capacity_bytes, catalog_.get_prefetch_offer(tape, position));
+    if (prefetch_plan_->empty()) return std::nullopt;
+    for (auto job = tape.recall_jobs.find(position); job != tape.recall_jobs.end() && jobs.size() < kJobPageSize;
+         ++job) {
+      jobs.push_back({.segment = catalog_.describe_segment(job->second, job->first),
+                      .age_s = catalog_.now_s - catalog_.get_file(job->second).recall_job->oldest_at_s});
+    }
+  }
+  if (!prefetch_plan_) return std::nullopt;
+  const std::vector<catalog::Segment> segments = prefetch_plan_->list_next_files(info.head_position, jobs);
+  if (segments.empty() || segments.front().size > catalog_.buffer.get_available_bytes(SpaceClass::recall))
+    return std::nullopt;
+  return segments.front();
+}
+
+double ModelDrive::begin_file_read(const ModelTape& tape, int64_t position, size_t file_index) {
+  if (position != info.head_position) return begin_locate(tape, position, DriveActivity::locate);
+  read_file_index_ = file_index;
+  prefetch_plan_->remove_file(catalog_.describe_segment(file_index, position).file_id);
+  return begin_transfer(file_index, DriveActivity::read);
+}
+
 std::optional<double> ModelDrive::begin_read(ModelTape& tape) {
-  if (info.mount->should_stop || tape.recall_jobs.empty()) return std::nullopt;
+  if (info.mount->should_stop) return std::nullopt;
+  if (const auto segment = select_prefetch(tape))
+    return begin_file_read(tape, segment->position, segment->file_id.value);
+  if (tape.recall_jobs.empty()) return std::nullopt;
   const auto can_store_file = [&](const std::pair<int64_t, size_t>& job) {
     const ModelFile& file = catalog_.get_file(job.second);
     return file.size <=
@@ -98,23 +130,35 @@ std::optional<double> ModelDrive::begin_read(ModelTape& tape) {
     is_space_timed_out_ = true;
     job = *smaller_job;
   }
-  const auto [position, file_index] = job;
-  if (position != info.head_position) return begin_locate(tape, position, DriveActivity::locate);
-  read_file_index_ = file_index;
-  return begin_transfer(file_index, DriveActivity::read);
+  return begin_file_read(tape, job.first, job.second);
+}
+
+bool ModelDrive::is_flush_due() const {
+  tape::UnflushedFiles files{.age_s = catalog_.now_s - unflushed_since_s_};
+  for (const size_t file_index : unflushed_files_) {
+    files.max_wait_s = std::max(files.max_wait_s, catalog_.now_s - catalog_.get_file(file_index).acknowledged_at_s);
+  }
+  return tape::should_flush_before(limits_, files, catalog_.get_file(claimed_files_.front()).size,
+                                   claim_.is_batch ? std::optional(unstarted_claim_bytes_) : std::nullopt);
 }
 
 std::optional<double> ModelDrive::begin_write(ModelTape& tape) {
   const int64_t end_position = tape.info.end_position + unflushed_bytes_;
   if (info.head_position != end_position) return begin_locate(tape, end_position, DriveActivity::locate);
   const bool is_stopping = info.mount->should_stop || tape.info.is_repacking;
+  while (!claimed_files_.empty() && catalog_.get_file(claimed_files_.front()).is_deleted) {
+    claim_.tape_free_bytes += catalog_.get_file(claimed_files_.front()).length;
+    claimed_files_.pop_front();
+  }
   if (claimed_files_.empty() && !is_stopping && !claim_.is_tape_full) {
     if (written_bytes_ == 0) writing_since_s_ = catalog_.now_s;
-    claim_.max_bytes = tape::derive_claim_size(limits_, written_bytes_, catalog_.now_s - writing_since_s_).max_bytes;
+    claim_.size = tape::derive_claim_size(limits_, written_bytes_, catalog_.now_s - writing_since_s_);
     std::ranges::copy(catalog_.claim_jobs(tape, claim_), std::back_inserter(claimed_files_));
+    unstarted_claim_bytes_ = 0;
+    for (const size_t file_index : claimed_files_) unstarted_claim_bytes_ += catalog_.get_file(file_index).length;
   }
   const bool is_queue_empty = claimed_files_.empty() || is_stopping;
-  if (!unflushed_files_.empty() && (is_queue_empty || catalog_.now_s - unflushed_since_s_ >= limits_.flush_age_s)) {
+  if (!unflushed_files_.empty() && (is_queue_empty || is_flush_due())) {
     return begin_activity(DriveActivity::flush, model_.timings.flush_s);
   }
   if (is_queue_empty) {
@@ -125,6 +169,7 @@ std::optional<double> ModelDrive::begin_write(ModelTape& tape) {
   if (unflushed_files_.empty()) unflushed_since_s_ = catalog_.now_s;
   const size_t file_index = unflushed_files_.emplace_back(claimed_files_.front());
   claimed_files_.pop_front();
+  unstarted_claim_bytes_ = 0;
   unflushed_bytes_ += catalog_.get_file(file_index).length;
   written_bytes_ += catalog_.get_file(file_index).length;
   return begin_transfer(file_index, DriveActivity::write);

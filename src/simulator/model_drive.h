@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulator/model_catalog.h"
+#include "tape/prefetch_plan.h"
 #include "tape/session_limits.h"
 
 namespace fta::simulator {
@@ -23,6 +24,9 @@ class ModelDrive {
  private:
   std::optional<double> begin_action();
   std::optional<double> begin_read(ModelTape& tape);
+  std::optional<catalog::Segment> select_prefetch(const ModelTape& tape);
+  double begin_file_read(const ModelTape& tape, int64_t position, size_t file_index);
+  bool is_flush_due() const;
   std::optional<double> begin_write(ModelTape& tape);
   std::optional<double> begin_maintenance(ModelTape& tape);
   double begin_locate(const ModelTape& tape, int64_t position, catalog::DriveActivity activity);
@@ -34,10 +38,12 @@ class ModelDrive {
   const tape::SessionLimits limits_;
   ModelCatalog& catalog_;
   size_t read_file_index_ = 0;
+  std::optional<tape::PrefetchPlan> prefetch_plan_;
   bool is_space_timed_out_ = false;  // The mount skips the files that do not fit.
   bool is_maintenance_done_ = false;
   Claim claim_;
   std::deque<size_t> claimed_files_;
+  int64_t unstarted_claim_bytes_ = 0;  // Zero once the claim's first file has started.
   std::deque<size_t> unflushed_files_;
   int64_t unflushed_bytes_ = 0;
   double unflushed_since_s_ = 0;

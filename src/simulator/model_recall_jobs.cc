@@ -60,7 +60,7 @@ std::pair<int64_t, size_t> ModelCatalog::select_recall_job(const ModelTape& tape
   const auto next_job = jobs.lower_bound(head_position);
   if (std::ranges::find(expedited_tape_ids_, tape.info.tape_id) != expedited_tape_ids_.end()) {
     const auto is_small = [&](const auto& job) {
-      return files_[job.second].recall_job->min_request_file_count <= catalog::kSmallRequestFileCount;
+      return files_[job.second].recall_job->min_request_file_count <= small_request_file_count_;
     };
     if (const auto job = std::find_if(next_job, jobs.end(), is_small); job != jobs.end()) return *job;
     if (const auto job = std::find_if(jobs.begin(), next_job, is_small); job != next_job) return *job;
@@ -81,7 +81,9 @@ void ModelCatalog::recompute_min_file_bytes(const ModelTape& tape) {
 void ModelCatalog::publish_recall(size_t file_index) {
   ModelFile& file = files_[file_index];
   report.tape_read_bytes += file.size;
-  if (!file.recall_job) return;
+  if (file.is_deleted || buffer.contains(file_index)) return;
+  if (!file.recall_job) ++report.counts["prefetched_files"];
+  file.was_requested = true;
   remove_recall_job(file);
   for (const ModelFile::Request& request : std::exchange(file.requests, {})) {
     waits.add_recall_wait(request.user, now_s - request.created_at_s);

@@ -34,8 +34,9 @@ Result<ArchiveFeed::State> ArchiveFeed::wait_for_file(double timeout_s) {
 void ArchiveFeed::consume_bytes(int64_t byte_count) {
   const std::scoped_lock lock(mutex_);
   consumed_offset_ += byte_count;
+  in_flight_bytes_ = byte_count;
   // Waking a thread delays the drive's next command, so the fetch threads refill a quarter of the buffer at a time.
-  if (consumed_offset_ - notified_offset_ >= mount_.limits.buffer_bytes / 4) {
+  if (consumed_offset_ - notified_offset_ >= mount_.limits.fetch_lead_bytes / 4) {
     notified_offset_ = consumed_offset_;
     fetch_possible_.notify_all();
   }
@@ -67,7 +68,9 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (claim_needed_.wait(lock, stop, [&] { return needs_claim(); }) && !stop.stop_requested() &&
          !mount_.stop.stop_requested()) {
-    const ClaimSize size = derive_claim_size(mount_.limits, consumed_offset_, get_monotonic_s() - started_at_s);
+    const int64_t pending_bytes = claimed_offset_ - consumed_offset_ + in_flight_bytes_;
+    const ClaimSize size =
+        derive_claim_size(mount_.limits, consumed_offset_, get_monotonic_s() - started_at_s, pending_bytes);
     const catalog::ClaimArchiveJobs request{
         .mount_id = mount_.order.mount_id,
         .claim_id = mount_.context.membership.get_id_generator().generate_id<ClaimId>(),
@@ -75,6 +78,8 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
         .max_file_count = kMaxClaimFileCount,
         .min_bytes = size.min_bytes,
         .max_bytes = size.max_bytes,
+        .max_batch_bytes = size.max_batch_bytes,
+        .batch_bytes_per_s = size.batch_bytes_per_s,
         .tape_free_bytes = free_bytes_,
         .framing_bytes = get_segment_length(0, 0) + kRecordFramingBytes,
         .framing_ratio = static_cast<double>(kRecordFramingBytes) / kDataBlockBytes};
@@ -91,9 +96,15 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
       file->stream_offset = claimed_offset_;
       claimed_offset_ += file->header.get_length();
       free_bytes_ -= file->header.get_length();
+      file->queued_at_s = get_monotonic_s() - job.age_s;
+      if (claim.is_batch) file->batch_bytes = 0;
       file->job = std::move(job);
       files_.push_back(file);
       unfetched_files_.push_back(std::move(file));
+    }
+    if (claim.is_batch && !is_queue_empty_) {
+      ClaimedFile& first = **(files_.end() - std::ssize(claim.jobs));
+      first.batch_bytes = claimed_offset_ - first.stream_offset;
     }
     claim_finished_.notify_one();
     if (is_queue_empty_) {
@@ -109,7 +120,7 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
 void ArchiveFeed::fetch_files(const std::stop_token& stop) {
   const auto can_fetch = [&] {
     return !unfetched_files_.empty() &&
-           unfetched_files_.front()->stream_offset < consumed_offset_ + mount_.limits.buffer_bytes;
+           unfetched_files_.front()->stream_offset < consumed_offset_ + mount_.limits.fetch_lead_bytes;
   };
   while (true) {
     std::unique_lock lock(mutex_);

@@ -9,14 +9,16 @@
 namespace fta::tape {
 
 // The claimed files form one stream of tape bytes. Claims stay within lead_bytes of the part of it that the drive has
-// consumed, and reads within buffer_bytes. The methods belong to the drive's thread.
+// consumed, reads start within fetch_lead_bytes and stay within buffer_bytes. The methods belong to the drive's thread.
 class ArchiveFeed {
  public:
   struct ClaimedFile {
     catalog::ArchiveJob job;
     FileHeader header;
     int64_t stream_offset = 0;
-    ChunkQueue records;  // Aborted, and the job deferred, if the file cannot be read.
+    double queued_at_s = 0;              // On the monotonic clock.
+    std::optional<int64_t> batch_bytes;  // See should_flush_before.
+    ChunkQueue records;                  // Aborted, and the job deferred, if the file cannot be read.
   };
 
   struct State {
@@ -52,6 +54,7 @@ class ArchiveFeed {
   std::deque<std::shared_ptr<ClaimedFile>> unfetched_files_;
   int64_t claimed_offset_ = 0;
   int64_t consumed_offset_ = 0;
+  int64_t in_flight_bytes_ = 0;  // Those last consumed, which the drive is still writing.
   int64_t notified_offset_ = 0;  // consumed_offset_ when it last woke the fetch threads.
   int64_t free_bytes_;
   bool is_queue_empty_ = false;

@@ -5,6 +5,7 @@
 
 #include "common/fault_point.h"
 #include "tape/delivery.h"
+#include "tape/prefetch_plan.h"
 #include "tape/segment_check.h"
 #include "tape/sessions.h"
 
@@ -68,6 +69,19 @@ class ReadSession {
     FTA_TRY(fetch_jobs(position));
     if (queued_.empty() && reserved_.empty()) FTA_TRY(fetch_jobs(0));
     refreshed_at_s_ = get_monotonic_s();
+    return reserved_.empty() ? queue_prefetches(position) : Status{};
+  }
+
+  Status queue_prefetches(int64_t position) {
+    if (!prefetch_plan_ && !queued_.empty()) {
+      const catalog::GetPrefetchOffer request{mount_.order.mount_id, queued_.front().segment.position};
+      const catalog::PrefetchOffer offer = FTA_TRY(mount_.call_blocking_drive(request));
+      prefetch_plan_.emplace(mount_.context.config.settings, mount_.order.capacity_bytes, offer);
+    }
+    if (!prefetch_plan_ || refused_since_s_ || !refused_sizes_.empty()) return {};
+    for (int64_t index = 0; const catalog::Segment& segment : prefetch_plan_->list_next_files(position, queued_)) {
+      queued_.insert(queued_.begin() + index++, RecallJob{segment});
+    }
     return {};
   }
 
@@ -106,6 +120,7 @@ class ReadSession {
 
   void reserve_next() {
     reserved_.emplace_back(workers_, mount_.replicas, mount_.chunks, queued_.front());
+    if (prefetch_plan_) prefetch_plan_->remove_file(queued_.front().segment.file_id);
     queued_.pop_front();
     ++taken_job_count_;
   }
@@ -214,6 +229,7 @@ class ReadSession {
   Mount& mount_;
   Drive& drive_;
   TaskPool workers_{kMaxDeliveryCount};
+  std::optional<PrefetchPlan> prefetch_plan_;  // Made for the position of the mount's first job.
   std::deque<RecallJob> queued_;
   std::list<Delivery> reserved_;
   std::list<Delivery> publishing_;

@@ -88,14 +88,12 @@ class WriteSession {
 
   bool is_flush_due(const ArchiveFeed::State& state) const {
     if (batch_.segments.empty()) return false;
-    if (batch_.segments.size() >= kFlushFileCount || batch_.end_position - batch_.start_position >= kFlushBytes ||
-        get_monotonic_s() - *unflushed_since_s_ >= mount_.limits.flush_age_s) {
+    if (batch_.segments.size() >= kFlushFileCount || batch_.end_position - batch_.start_position >= kFlushBytes)
       return true;
-    }
-    if (!state.next_file) return state.is_queue_empty;
-    // A flush is possible only between files, so the batch must not wait for a file that takes longer than its limit.
-    const auto rate = static_cast<double>(mount_.context.config.settings.drive_rate_bytes_per_s);
-    return static_cast<double>(state.next_file->header.size) >= rate * mount_.limits.flush_age_s;
+    const double now_s = get_monotonic_s();
+    const UnflushedFiles files{now_s - *unflushed_since_s_, now_s - oldest_queued_at_s_};
+    if (!state.next_file) return state.is_queue_empty || files.age_s >= mount_.limits.flush_age_s;
+    return should_flush_before(mount_.limits, files, state.next_file->header.size, state.next_file->batch_bytes);
   }
 
   bool wait_for_records(ArchiveFeed::ClaimedFile& file) {
@@ -123,6 +121,7 @@ class WriteSession {
       mount_.chunks.return_chunk(std::move(*records));
       FTA_FAULT_POINT("archive.after_block");
     }
+    oldest_queued_at_s_ = batch_.segments.empty() ? file.queued_at_s : std::min(oldest_queued_at_s_, file.queued_at_s);
     batch_.segments.push_back(
         {header.file_id, header.copy_number, batch_.end_position, header.get_length(), header.size, header.adler32});
     batch_.end_position = end_position;
@@ -158,6 +157,7 @@ class WriteSession {
   Drive& drive_;
   catalog::RecordSegments batch_;  // The complete files that are not flushed yet.
   std::optional<double> unflushed_since_s_;
+  double oldest_queued_at_s_ = 0;  // Of the files in batch_.
   std::future<Status> record_;
 };
 

@@ -77,6 +77,7 @@ DECLARE
   blank_bytes bigint;
   max_bypass_s float8 := request->>'max_bypass_s';
   may_wait boolean;
+  is_batch boolean;
   stored_dataset_ids bigint[];
   own_dataset_ids bigint[];
   mounted_dataset_ids bigint[];
@@ -85,6 +86,9 @@ DECLARE
   dataset bigint;
   max_file_count int := request->>'max_file_count';
   max_bytes bigint := request->>'max_bytes';
+  max_batch_bytes float8 := request->>'max_batch_bytes';
+  batch_bytes_per_s float8 := request->>'batch_bytes_per_s';
+  batch_bytes float8;
   free_bytes float8 := request->>'tape_free_bytes';
   framing_bytes bigint := request->>'framing_bytes';
   framing_ratio float8 := request->>'framing_ratio';
@@ -95,7 +99,7 @@ DECLARE
   oldest archive_jobs;
   -- A cursor locks only the rows that are fetched, and passes each index entry once.
   dataset_jobs CURSOR FOR
-    SELECT file_id, copy_number, size,
+    SELECT file_id, copy_number, size, abs(get_time() - created_at_s) age_s,
            (SELECT size = archive_jobs.size FROM files WHERE has_key(file_id, archive_jobs.file_id)) has_file,
            (SELECT entries FROM entries WHERE has_key(entry_id, file_id) LIMIT 1) entry
     FROM archive_jobs
@@ -125,6 +129,7 @@ BEGIN
   IF is_complete THEN
     claimed_paths := ARRAY(SELECT get_header_path(id, get_path(id)) FROM unnest(claimed_ids) id);
   END IF;
+  is_batch := NOT mount.is_repack AND NOT may_wait;
   WHILE NOT is_complete LOOP
     SELECT * INTO oldest FROM archive_jobs
     WHERE pool_id = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
@@ -161,7 +166,8 @@ BEGIN
         UPDATE archive_jobs SET retry_at_s = get_time() + 10 WHERE file_id = job.file_id AND copy_number = job.copy_number;
         claimed_count := claimed_count + 1;
       ELSE
-        is_complete := claimed_bytes > 0 AND claimed_bytes + job.size > max_bytes;
+        IF is_batch THEN batch_bytes := least(batch_bytes, max_batch_bytes - job.age_s * batch_bytes_per_s); END IF;
+        is_complete := claimed_bytes > 0 AND claimed_bytes + job.size > greatest(max_bytes, batch_bytes);
         EXIT WHEN is_complete;
         free_bytes := free_bytes - job_bytes;
         IF is_repair THEN repair_space_bytes := repair_space_bytes - job_bytes; END IF;
@@ -185,7 +191,7 @@ BEGIN
   IF own_dataset_ids <> stored_dataset_ids THEN
     INSERT INTO tape_datasets VALUES (mount.tape_id, own_dataset_ids) ON CONFLICT (tape_id) DO UPDATE SET dataset_ids = own_dataset_ids;
   END IF;
-  RETURN json_build_object('is_tape_full', is_tape_full, 'is_waiting', is_waiting,
+  RETURN json_build_object('is_tape_full', is_tape_full, 'is_waiting', is_waiting, 'is_batch', is_batch,
                            'jobs', describe_claimed_jobs(claimed_ids, claimed_paths, pool));
 END $$;
 

@@ -31,7 +31,7 @@ BEGIN
   END IF;
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('space_class', CASE WHEN user_name = '' OR is_unblocked THEN 'repack' ELSE 'recall' END,
-                              'segment', (
+                              'age_s', abs(get_time() - created_at_s), 'segment', (
              SELECT description FROM described_segments
              WHERE file_id = job.file_id AND tape_id + 0 = id AND position + 0 = job.position))
     FROM recall_jobs job WHERE tape_id = id AND position >= start_position AND user_name <> ALL (blocked_users)

@@ -20,7 +20,8 @@ BEGIN
   RETURN ARRAY(
     SELECT CASE WHEN node IS NULL THEN make_fenced_error('incarnation')::json ELSE array_to_json(ARRAY(
       SELECT notice FROM (
-        SELECT notice_id, replica_id, file_id, state,
+        SELECT notice_id, replica_id, file_id,
+               CASE WHEN state = 'cached' AND is_file_popular(file_id) THEN 'popular' ELSE state END state,
                state IN ('ingest', 'repack') AND needs_copy(file_id, node) needs_copy
         FROM (SELECT * FROM replica_notices
               WHERE node_id = node AND notice_id IS DISTINCT FROM deferred_ids[width_bucket(notice_id, deferred_ids)]
@@ -139,6 +140,7 @@ END $$;
 
 -- A replica that is not recorded, because its file is deleted or already on the node, gets the order to unlink it. One
 -- that nothing needs any more is to be evicted unless another replica stays, or a slow copy would undo a release.
+-- That does not apply to a file of a popular dataset, which a read mount may have prefetched.
 CREATE FUNCTION publish_replica_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
   node_ids int[] := lock_incarnations(requests);
@@ -157,6 +159,7 @@ BEGIN
     SELECT DISTINCT ON (file_id, node) file_id, replica_id, node,
            (SELECT NOT has_recall_job AND is_archived AND is_waiting IS NULL FROM file_states WHERE file_id = offers.file_id)
            AND (SELECT bool_and(is_eviction_requested) IS NOT FALSE FROM replicas WHERE file_id = offers.file_id)
+           AND NOT is_file_popular(file_id)
     FROM offers
     WHERE is_valid AND is_live AND (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND node_id + 0 = node)
     RETURNING replica_id

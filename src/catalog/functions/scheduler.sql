@@ -139,20 +139,26 @@ DECLARE
   suffix_ids int[] := select_ids(request, '$.suffix_repack_tape_ids[*]');
   expedited_ids int[] := select_ids(request, '$.expedited_tape_ids[*]');
   unblocked_ids int[] := select_ids(request, '$.unblocked_tape_ids[*]');
+  small_count bigint := coalesce((request->>'small_request_file_count')::bigint, 0);
+  window_s float8 := coalesce((request->>'popularity_window_s')::float8, 0);
   cost jsonb;
+  horizon_s float8;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   IF request->'blocked_users' <> 'null' THEN
     UPDATE scheduler_state SET blocked_users = to_text_array(request->'blocked_users');
   END IF;
   UPDATE scheduler_state
-  SET expedited_tape_ids = expedited_ids, small_request_file_count = coalesce((request->>'small_request_file_count')::bigint, 0)
-  WHERE expedited_tape_ids <> expedited_ids;
+  SET expedited_tape_ids = expedited_ids, small_request_file_count = small_count, popularity_window_s = window_s
+  WHERE (expedited_tape_ids, small_request_file_count, popularity_window_s) <> (expedited_ids, small_count, window_s);
   UPDATE scheduler_state SET unblocked_tape_ids = unblocked_ids WHERE unblocked_tape_ids <> unblocked_ids;
   FOR cost IN SELECT jsonb_array_elements(request->'library_costs') LOOP
-    UPDATE libraries SET read_cost = (cost->'read_cost')::int, has_spare_drives = cost @> '{"has_spare_drives": true}'
+    horizon_s := coalesce((cost->'prefetch_horizon_s')::float8, 0);
+    UPDATE libraries SET read_cost = (cost->'read_cost')::int, has_spare_drives = cost @> '{"has_spare_drives": true}',
+                         prefetch_horizon_s = horizon_s
     WHERE library_id = (cost->'library_id')::int
-          AND (read_cost <> (cost->'read_cost')::int OR has_spare_drives <> (cost @> '{"has_spare_drives": true}'));
+          AND (read_cost, has_spare_drives, prefetch_horizon_s)
+              <> ((cost->'read_cost')::int, cost @> '{"has_spare_drives": true}', horizon_s);
   END LOOP;
   UPDATE mounts SET should_stop = true
   WHERE mount_id = ANY (ARRAY(SELECT mount_id FROM mounts WHERE mount_id = ANY (stopped_ids) FOR UPDATE SKIP LOCKED));

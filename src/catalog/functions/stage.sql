@@ -74,8 +74,10 @@ DECLARE
   paths jsonb := jsonb_path_query_array(request, '$.files[*].path');
   entry_ids bigint[] := resolve_paths(to_text_array(paths));
   waiting_ids bigint[];
+  is_new boolean;
 BEGIN
   INSERT INTO stage_requests VALUES (id, owner, get_time(), get_time(), file_count) ON CONFLICT DO NOTHING;
+  is_new := FOUND;
   PERFORM FROM stage_requests WHERE request_id = id FOR KEY SHARE;
   IF NOT FOUND THEN RAISE serialization_failure USING MESSAGE = 'the stage request was removed'; END IF;
   IF check_stage_request(request) IS NOT NULL THEN RETURN check_stage_request(request); END IF;
@@ -99,6 +101,7 @@ BEGIN
     FROM targets ON CONFLICT DO NOTHING RETURNING file_id
   )
   SELECT array_agg(file_id) INTO waiting_ids FROM added WHERE file_id IS NOT NULL;
+  IF is_new THEN PERFORM record_dataset_requests(waiting_ids); END IF;
   PERFORM queue_staged_files(waiting_ids, owner, file_count);
   RETURN '{}';
 END $$;
