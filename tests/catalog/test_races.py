@@ -178,11 +178,25 @@ def build_long_delete(catalog, directory):
     return build_bulk_delete(catalog, *(f"{directory}/{index}" for index in range(1001)))
 
 
-def test_long_bulk_deletes_run_one_at_a_time(catalog):
-    catalog.put("/a/0")
-    catalog.put("/b/0")
-    outcomes = run_overlapping(catalog, build_long_delete(catalog, "/a"), build_long_delete(catalog, "/b"))
-    assert [outcome["deleted_count"] for outcome in outcomes] == [1, 1]
+def test_long_bulk_deletes_run_two_at_a_time(catalog):
+    def delete_directory_files(session, directory):
+        function, request = build_long_delete(catalog, directory)
+        assert session.require(function, **request)["deleted_count"] == 1
+
+    sessions = {directory: catalog.open_session() for directory in ("/a", "/b")}
+    for directory in (*sessions, "/c"):
+        catalog.put(directory + "/0")
+    for directory, session in sessions.items():
+        session.query("BEGIN")
+        delete_directory_files(session, directory)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        third = executor.submit(delete_directory_files, catalog.open_session(), "/c")
+        while not catalog.get_value("SELECT count(*) FROM pg_locks WHERE NOT granted"):
+            assert not third.done()
+            time.sleep(0.005)
+        for session in sessions.values():
+            session.query("COMMIT")
+        third.result()
 
 
 def test_long_bulk_delete_postpones_no_short_one_and_the_purge_for_a_minute(catalog):

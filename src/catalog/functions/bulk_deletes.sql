@@ -71,6 +71,23 @@ BEGIN
   PERFORM raise_name_damage(directories[1].entry_id, directories[1].names[1]);
 END $$;
 
+-- A long list occupies a core, and many at once delay every other request (journal/delete-latency.md). So each holds
+-- one of two locks.
+CREATE FUNCTION get_long_delete_lock_class() RETURNS int LANGUAGE sql IMMUTABLE RETURN 4;
+
+CREATE FUNCTION lock_long_delete_slot() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE lock_class int := get_long_delete_lock_class();
+BEGIN
+  IF pg_try_advisory_xact_lock(lock_class, 0) THEN RETURN; END IF;
+  IF pg_try_advisory_xact_lock(lock_class, 1) THEN RETURN; END IF;
+  PERFORM pg_advisory_xact_lock(lock_class, round(random())::int);
+END $$;
+
+-- Returns false if a long delete is running. Otherwise none starts until the commit.
+CREATE FUNCTION try_exclude_long_deletes() RETURNS boolean LANGUAGE sql
+RETURN pg_try_advisory_xact_lock_shared(get_long_delete_lock_class(), 0)
+       AND pg_try_advisory_xact_lock_shared(get_long_delete_lock_class(), 1);
+
 CREATE FUNCTION lock_listed_paths(paths text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   max_short_path_count CONSTANT int := 1000;
@@ -78,8 +95,7 @@ DECLARE
   -- A listed path that is a directory must remain one.
   locked_paths text[] := ARRAY(SELECT unnest(paths[:max_lock_count + 1]) || '/');
 BEGIN
-  -- A long list occupies a core, and several at once delay every other request (journal/delete-latency.md).
-  IF cardinality(paths) > max_short_path_count THEN PERFORM pg_advisory_xact_lock(4, 0); END IF;
+  IF cardinality(paths) > max_short_path_count THEN PERFORM lock_long_delete_slot(); END IF;
   IF greatest(cardinality(paths), (SELECT count(DISTINCT key) FROM select_ancestor_keys(locked_paths))) > max_lock_count
   THEN
     PERFORM lock_all_directories();

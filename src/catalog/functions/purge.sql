@@ -59,7 +59,7 @@ BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   IF get_purge_lag() < (request->>'min_lag_s')::float8 THEN RETURN make_item_count(0); END IF;
   -- The long lists of delete_files go first, for up to a minute.
-  IF get_purge_lag() < 60 AND NOT pg_try_advisory_xact_lock_shared(4, 0) THEN RETURN make_item_count(0); END IF;
+  IF get_purge_lag() < 60 AND NOT try_exclude_long_deletes() THEN RETURN make_item_count(0); END IF;
   WHILE item_count < row_limit LOOP
     DELETE FROM purge_queue
     WHERE purge_id = (SELECT purge_id FROM due_purges ORDER BY purge_id LIMIT 1 FOR UPDATE SKIP LOCKED)
