@@ -6,6 +6,8 @@ namespace fta::buffer {
 namespace {
 
 constexpr double kPollIntervalS = 0.05;
+// A partial read holds no reference, so a long one could outlast upload_commit_timeout_s of the complete replica.
+constexpr int64_t kMaxPartialReadBytes = 256 << 20;
 
 }  // namespace
 
@@ -37,9 +39,11 @@ Status FollowingReader::open_source(double delay_s) {
     remainder_.length = std::min(remainder_.length, remainder_.file.size - remainder_.offset);
     remainder_.is_partial = false;
     source_ = FTA_TRY(opener_(remainder_));
-  } else if (auto source = opener_(remainder_)) {
-    source_ = std::move(*source);
+    return {};
   }
+  ReadRequest range = remainder_;
+  range.length = std::min(range.length, kMaxPartialReadBytes);
+  if (auto source = opener_(range)) source_ = std::move(*source);
   return {};
 }
 

@@ -63,7 +63,7 @@ class ParallelReaderTest : public testing::Test {
     return result;
   }
 
-  inline static const std::string content = http::generate_bytes(kRangeCount * ParallelReader::kRangeBytes - 7);
+  const std::string content = http::generate_bytes(kRangeCount * ParallelReader::kRangeBytes - 7);
   std::array<FakeNode, 2> nodes;
   std::counting_semaphore<> budget{3};
 };

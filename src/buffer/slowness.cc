@@ -101,7 +101,8 @@ void SlownessDetector::update_verdict(const NodeTotals& totals, std::span<const 
 }
 
 const Verdict& SlownessDetector::get_verdict() const {
-  return *std::ranges::max({&transfer_verdict_, &response_.verdict, &sync_.verdict}, {}, &Verdict::cause);
+  const std::array verdicts = {&transfer_verdict_, &response_.verdict, &sync_.verdict};
+  return **std::ranges::max_element(verdicts, {}, &Verdict::cause);
 }
 
 void SlownessDetector::update_symptom(LatencySymptom& symptom, Slowness cause, std::span<const NodeMeasures> references,
