@@ -28,6 +28,8 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       {"wal_level", "replica"},
       {"wal_log_hints", "on"},
       {"wal_compression", "lz4"},
+      // Every commit would wait while a new segment is filled with zeros (journal/delete-latency.md).
+      {"wal_init_zero", "off"},
       {"wal_retrieve_retry_interval", "200ms"},
       {"wal_sender_timeout", "15s"},
       {"wal_receiver_timeout", "15s"},
