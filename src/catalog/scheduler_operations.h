@@ -129,10 +129,14 @@ struct ApplyDecisions {
   // Replaces the tapes whose jobs are all read into the buffer's repack space, also those of blocked users. A file has
   // one job, so its repack would otherwise wait for pins to expire.
   std::vector<TapeId> unblocked_tape_ids;
+  // Replaces the tapes whose repack reads into the buffer's recall space. In a full pool, repairs that wait for a
+  // repack can hold all of the repack space.
+  std::vector<TapeId> borrowing_tape_ids;
   int64_t small_request_file_count = kSmallRequestFileCount;
   double popularity_window_s = 0;  // See PopularDataset. Zero: no dataset is popular.
   FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, suffix_repack_tape_ids, library_costs,
-             blocked_users, expedited_tape_ids, unblocked_tape_ids, small_request_file_count, popularity_window_s)
+             blocked_users, expedited_tape_ids, unblocked_tape_ids, borrowing_tape_ids, small_request_file_count,
+             popularity_window_s)
 };
 
 // Moves up to 2,000 of the tape's recalls to other usable copies. A repeat can move the next 2,000.

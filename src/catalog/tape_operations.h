@@ -165,6 +165,9 @@ struct ArchiveClaim {
 // The first job is claimed even if it exceeds max_bytes. A job that exceeds the whole tape is deferred, and
 // so is the rewrite of a damaged copy whose space the running repacks need.
 //
+// A repack mount stays with its tape's last dataset while that has a job within 3 max_bypass_s of the queue's oldest.
+// Otherwise:
+//
 // The dataset is that of the queue's oldest job once this has waited max_bypass_s, or twice that in a library with
 // spare drives. Until then it is the one with the oldest job among the tape's last 8. If those have no job, the tape
 // is given the oldest job's dataset. With spare drives it first lets that job wait max_bypass_s / 2 if one mounted tape

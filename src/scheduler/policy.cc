@@ -126,7 +126,9 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
     planned_at_s_ = state.now_s;
     plan_ = plan_reclaim(state);
     decisions.repack_tape_ids = plan_.repack_tape_ids;
+    decisions.suffix_repack_tape_ids = plan_.suffix_repack_tape_ids;
   }
+  decisions.borrowing_tape_ids = plan_.borrowing_tape_ids;
   decisions.blocked_users = select_blocked_users(state);
 
   const bool is_adaptive = state.settings.scheduling_policy == SchedulingPolicy::adaptive;

@@ -27,7 +27,7 @@ PoolSpace measure_pool_space(const PoolState& pool) {
     space.detached_bytes += tape->detached_bytes;
     space.repacking_bytes += tape->detached_bytes;
     if (tape->is_repacking && tape->is_modifiable()) {
-      returning_bytes += tape->capacity_bytes;
+      returning_bytes += tape->capacity_bytes - tape->repack_position;
       ++space.repacking_count;
       space.repacking_bytes += get_live_length(*tape);
     }

@@ -9,6 +9,7 @@ namespace {
 constexpr double kMaxPinnedShare = 0.9;
 constexpr double kContendedFreeShare = 0.25;
 constexpr double kMaxRepairPriority = 0.3;
+constexpr double kMaxEarlyRepackPriority = 0.03;  // Ahead of its pace, repack takes only drives that no user needs.
 
 // The wait that the oldest job will have had, relative to the target. A campaign's service time counts for at most half
 // its target, so that a long queue goes first among equally old ones and cannot pass overdue ones. Delaying an
@@ -56,6 +57,11 @@ Demand make_read_demand(const ClusterState& state, const TapeState& tape, const 
   }
   demand.remaining_s += model.get_locate_s(max_position - (is_loaded ? tape.drive->head_position : 0), tape);
   return demand;
+}
+
+// True if only its deadline needs the tape's repack. That of an operator or a short pool also moves the prefix.
+bool is_paced(const TapeState& tape) {
+  return tape.is_repacking && tape.first_dead_position && *tape.first_dead_position <= tape.repack_position;
 }
 
 bool can_serve_queue(const ClusterState& state, const std::vector<std::string>& blocked_users,
@@ -133,8 +139,9 @@ void add_read_demands(const ClusterState& state, const ReclaimPlan& plan, const 
     demand.priority =
         get_read_priority(state, demand, std::lerp(interactive_wait_s, bulk_wait_s, demand.bulk_fraction));
     if (demand.is_repack) {
-      demand.priority =
-          std::max(plan.get_priority(demand.tape->tape_id), std::min(demand.priority / 4, kMaxRepairPriority));
+      demand.priority = std::max(
+          plan.get_priority(demand.tape->tape_id),
+          std::min(demand.priority / 4, is_paced(*demand.tape) ? kMaxEarlyRepackPriority : kMaxRepairPriority));
       repack_demands.push_back(demand);
     } else {
       user_demands[demand.queue->user].push_back(demand);

@@ -26,6 +26,7 @@ class ReclaimDeadlineTest : public testing::Test, protected TestCluster {
   TapeId add_repack(double age_s, const std::string& user = "") {
     catalog::TapeInfo& tape = add_dirty_tape(age_s);
     tape.is_repacking = true;
+    tape.first_dead_position = 0;
     add_queue(QueueKind::recall, tape.tape_id.value, user, 49);
     return tape.tape_id;
   }
@@ -49,6 +50,58 @@ TEST_F(ReclaimDeadlineTest, RepackPreemptsOverdueUsersOnlyWhenItHasNoSlack) {
   EXPECT_THAT(decide_mounts().stopped_mount_ids, ElementsAre(mount_id));
   view.drives[0].mount.reset();
   EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(tape_id));
+}
+
+TEST_F(ReclaimDeadlineTest, KeepsThePrefixUnlessThePoolIsShortOfScratchTapes) {
+  add_drives(2);
+  catalog::TapeInfo& tape = add_dirty_tape(600);
+  tape.first_dead_position = tape.end_position / 2;
+  add_scratch_tapes(2);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
+  EXPECT_THAT(decide_mounts().suffix_repack_tape_ids, IsEmpty());
+  add_scratch_tapes(8);
+  EXPECT_THAT(decide_mounts().suffix_repack_tape_ids, ElementsAre(tape.tape_id));
+}
+
+TEST_F(ReclaimDeadlineTest, ErasesATruncatedTapeInTimeForTheRepackOfItsPrefix) {
+  add_drives(1);
+  add_scratch_tapes(10);
+  add_recalls("a", 1, 1e4);
+  catalog::TapeInfo& tape = add_dirty_tape(500);
+  tape.first_dead_position = tape.repack_position = tape.end_position;
+  tape.tail_since_s = view.now_s;
+  EXPECT_THAT(decide_tapes(MountKind::erase), IsEmpty());
+  tape.first_dead_position = 0;
+  tape.prefix_delete_at_s = view.now_s - 480;
+  EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+}
+
+TEST_F(ReclaimDeadlineTest, GivesRepackAnEvenShareAheadOfCampaignsThatHaveSlack) {
+  add_drives(20);
+  add_scratch_tapes(100);
+  std::set<TapeId> repack_tape_ids;
+  for (int index = 0; index < 28; ++index) repack_tape_ids.insert(add_repack(0));  // Four drives until the margin.
+  const auto count_repack_reads = [&] {
+    return std::ranges::count_if(decide_tapes(MountKind::read),
+                                 [&](TapeId id) { return repack_tape_ids.contains(id); });
+  };
+  for (int index = 0; index < 20; ++index) add_recalls("campaign", 100);
+  EXPECT_EQ(count_repack_reads(), 2);
+  for (int index = 0; index < 20; ++index) add_recalls(fmt::format("analyst{}", index), 1, 5);
+  EXPECT_EQ(count_repack_reads(), 0);
+}
+
+TEST_F(ReclaimDeadlineTest, ReadsIntoTheRecallSpaceOnlyIfNoRewriteWillFreeRepackSpace) {
+  add_drives(2);
+  add_scratch_tapes(1);
+  const TapeId tape_id = add_repack(0);
+  EXPECT_THAT(decide_mounts().borrowing_tape_ids, IsEmpty());
+  buffer.repack_available_bytes = buffer.max_repack_file_bytes = 0;
+  EXPECT_THAT(decide_mounts().borrowing_tape_ids, ElementsAre(tape_id));
+  EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(tape_id));
+  add_queue(QueueKind::repack_archive, 1, "", 1);
+  EXPECT_THAT(decide_mounts().borrowing_tape_ids, IsEmpty());
 }
 
 TEST_F(ReclaimDeadlineTest, StartsNoMoreRepackReadsThanDrivesCanRewrite) {
@@ -93,7 +146,7 @@ TEST_F(ReclaimDeadlineTest, ReportsAnOutageOnceItUsesUpTheSlack) {
   add_scratch_tapes(10);
   add_dirty_tape(0);
   EXPECT_THAT(list_alarms(), IsEmpty());
-  view.now_s += 800;
+  view.now_s += 870;
   EXPECT_THAT(list_alarms(), ElementsAre(HasSubstr("its library has no usable drive")));
 }
 

@@ -11,6 +11,8 @@ constexpr double kEraseCycles = 2;   // Includes the wait for a drive.
 constexpr double kResidenceCycles = 0.9;
 // Repack gets this multiple of the drives that users leave, because it passes their recent requests.
 constexpr double kUnusedDriveFactor = 1.2;
+constexpr double kMinUnusedShare = 0.1;
+constexpr double kReadPauseFactor = 1.25;
 
 // The work of some tasks, by the resource that it needs.
 struct Backlog {
@@ -53,12 +55,23 @@ bool has_twin(const std::vector<ReclaimTask>& tasks, size_t index) {
   return (index > 0 && is_twin(index - 1)) || is_twin(index + 1);
 }
 
+// The share of the live files that the tape's repack moves, if framing is spread evenly.
+double get_moved_share(const ClusterState& state, const PoolSpace& space, const TapeState& tape) {
+  int64_t position = tape.repack_position;
+  if (!tape.is_repacking && should_keep_prefix(state, space)) position = tape.first_dead_position.value_or(0);
+  if (position == 0) return 1;
+  const double suffix_bytes = (1 - 1.0 * position / tape.end_position) * (tape.live_bytes + tape.dead_bytes);
+  const int64_t dead_bytes = tape.prefix_delete_at_s ? 0 : tape.dead_bytes;  // Those known to be in the suffix.
+  return std::clamp((suffix_bytes - dead_bytes) / std::max<int64_t>(1, tape.live_bytes), 0.0, 1.0);
+}
+
 // A disputed tape keeps its data (R10), under an alarm of the catalog.
-std::vector<ReclaimTask> list_reclaim_tasks(const ClusterState& state) {
+std::vector<ReclaimTask> list_reclaim_tasks(const ClusterState& state, const std::map<PoolId, PoolSpace>& spaces) {
   std::vector<ReclaimTask> tasks;
   for (const auto& [tape_id, tape] : state.tapes) {
-    if (!tape.is_disputed && (needs_erase(tape) || needs_repack(tape)))
-      tasks.push_back({&tape, get_deadline_at_s(state, tape), {-tape.live_bytes, tape_id}});
+    if (tape.is_disputed || (!needs_erase(tape) && !needs_repack(tape))) continue;
+    const double moved_share = needs_repack(tape) ? get_moved_share(state, spaces.at(tape.pool_id), tape) : 0;
+    tasks.push_back({&tape, get_deadline_at_s(state, tape), {-moved_share * tape.live_bytes, tape_id}, moved_share});
   }
   std::ranges::sort(tasks, {}, [](const ReclaimTask& task) { return std::tie(task.deadline_at_s, task.order); });
   return tasks;
@@ -83,47 +96,65 @@ void find_obstacles(const ClusterState& state, const std::map<PoolId, PoolSpace>
   }
 }
 
-// Adds the repack of `tape`, with `read_share` of its read, to `backlog`. Returns its latency with enough drives.
-double add_repack(const ClusterState& state, const PoolSpace& space, const TapeState& tape, double read_share,
+// Adds the repack of `task`, with `read_share` of its read, to `backlog`. Returns its latency with enough drives.
+double add_repack(const ClusterState& state, const PoolSpace& space, const ReclaimTask& task, double read_share,
                   Backlog& backlog) {
+  const TapeState& tape = *task.tape;
   const PoolState& pool = state.pools.at(tape.pool_id);
   const double cycle_s = state.model.cycle_s;
   const int drive_count = state.count_usable_drives(pool);
   const double transfer_s =
+      task.moved_share *
       state.model.get_transfer_s(state.get_write_slowdown(pool) * tape.live_bytes, tape.live_file_count);
-  const double buffer_s = get_buffer_time_s(state, tape);
+  const double buffer_s = task.moved_share * get_buffer_time_s(state, tape);
   // A lone drive exchanges the two tapes whenever the buffer is full or empty.
   const double exchange_s = drive_count == 1 ? 2 * buffer_s : 0;
-  const double latency_s =
-      std::max(get_repack_latency_s(state, tape), std::max(transfer_s, buffer_s) + kRepackCycles * cycle_s);
+  const double latency_s = std::max(get_repack_latency_s(state, task.moved_share * get_live_s(state, tape)),
+                                    std::max(transfer_s, buffer_s) + kRepackCycles * cycle_s);
   backlog.drive_s[tape.library_id] += read_share * (cycle_s + transfer_s) + transfer_s + exchange_s;
   backlog.buffer_s += read_share * buffer_s;
   backlog.tape_space_s[tape.pool_id] += latency_s / count_concurrent_repacks(space, tape);
   return latency_s + get_queued_rewrite_s(state, pool) / (drive_count / 2.0);
 }
 
-// Raises each task's urgency to that of the later tasks, which wait for it.
+// Raises each task's urgencies to those of the later tasks, which wait for it.
 void propagate_urgencies(std::vector<ReclaimTask>& tasks) {
   double later_urgency = 0;
+  std::map<LibraryId, const ReclaimTask*> next_tasks;
   for (auto task = tasks.rbegin(); task != tasks.rend(); ++task) {
     later_urgency = std::max(later_urgency, task->urgency);
     // The increment keeps equal urgencies in deadline order.
     task->urgency = std::max(later_urgency, task->own_urgency) + 1e-7 * (task - tasks.rbegin());
+    if (const ReclaimTask* next = std::exchange(next_tasks[task->tape->library_id], &*task)) {
+      task->library_urgency = std::max(task->library_urgency, next->library_urgency);
+      task->needed_drive_count = std::max(task->needed_drive_count, next->needed_drive_count);
+    }
   }
 }
 
 }  // namespace
 
-bool needs_repack(const TapeState& tape) { return !tape.is_scratch && (tape.dead_bytes > 0 || tape.is_repacking); }
+bool needs_repack(const TapeState& tape) {
+  return !tape.is_scratch && (tape.is_repacking || (tape.dead_bytes > 0 && tape.repack_position == 0));
+}
 
 bool needs_erase(const TapeState& tape) {
   return tape.is_scratch ? tape.dead_bytes > 0 || tape.tail_since_s : tape.tail_since_s && !tape.is_being_reclaimed();
 }
 
+bool should_keep_prefix(const ClusterState& state, const PoolSpace& space) {
+  return state.tuning.should_keep_prefixes && !is_low_on_scratch(space);
+}
+
 double get_deadline_at_s(const ClusterState& state, const TapeState& tape) {
   const double since_s =
       std::min(tape.oldest_delete_at_s.value_or(state.now_s), tape.tail_since_s.value_or(state.now_s));
-  return since_s + state.settings.reclaim_deadline_s;
+  const double deadline_s = state.settings.reclaim_deadline_s;
+  return std::min(since_s + deadline_s, tape.prefix_delete_at_s.value_or(INFINITY) + kLatestStartFraction * deadline_s);
+}
+
+bool is_past_latest_start(const ClusterState& state, const ReclaimTask& task) {
+  return task.deadline_at_s - state.now_s < (1 - kLatestStartFraction) * state.settings.reclaim_deadline_s;
 }
 
 double get_time_left_s(const ClusterState& state, double deadline_at_s) {
@@ -134,8 +165,8 @@ double get_live_s(const ClusterState& state, const TapeState& tape) {
   return state.model.get_transfer_s(tape.live_bytes, tape.live_file_count);
 }
 
-double get_repack_latency_s(const ClusterState& state, const TapeState& tape) {
-  return 1.6 * get_live_s(state, tape) + kRepackCycles * state.model.cycle_s;
+double get_repack_latency_s(const ClusterState& state, double read_s) {
+  return kReadPauseFactor * read_s + kRepackCycles * state.model.cycle_s;
 }
 
 double get_queued_rewrite_s(const ClusterState& state, const PoolState& pool) {
@@ -152,28 +183,29 @@ int get_max_repack_read_count(const ClusterState& state) {
       std::min(state.usable_drive_count / 2.0, get_repack_buffer_bytes(state) / get_repack_read_bytes(state)));
 }
 
-ReclaimForecast forecast_reclaim(const ClusterState& state, const std::map<PoolId, PoolSpace>& spaces) {
-  ReclaimForecast forecast{.tasks = list_reclaim_tasks(state)};
-  find_obstacles(state, spaces, forecast.tasks);
-  for (const auto& [library_id, library] : state.libraries) forecast.library_urgencies[library_id] = 0;
+std::vector<ReclaimTask> forecast_reclaim(const ClusterState& state, const std::map<PoolId, PoolSpace>& spaces) {
+  std::vector<ReclaimTask> tasks = list_reclaim_tasks(state, spaces);
+  find_obstacles(state, spaces, tasks);
   const double cycle_s = state.model.cycle_s;
   const double unused_share =
-      std::max(state.tuning.repack_share, 1 - state.user_drive_count / std::max(1, state.usable_drive_count));
+      std::max(kMinUnusedShare, 1 - state.user_drive_count / std::max(1, state.usable_drive_count));
   const double expected_share = std::min(1.0, kUnusedDriveFactor * unused_share);
   Backlog backlog;
-  for (size_t index = 0; index < forecast.tasks.size(); ++index) {
-    ReclaimTask& task = forecast.tasks[index];
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    ReclaimTask& task = tasks[index];
     const TapeState& tape = *task.tape;
     const bool is_repack = needs_repack(tape) && tape.live_file_count > 0;
     const double mounts_s = (is_repack ? kRepackCycles : kEraseCycles) * cycle_s;
     if (!task.obstacle.empty()) {
-      task.finish_at_s = state.now_s + (is_repack ? get_repack_latency_s(state, tape) : mounts_s);
+      const double read_s = task.moved_share * get_live_s(state, tape);
+      task.finish_at_s = state.now_s + (is_repack ? get_repack_latency_s(state, read_s) : mounts_s);
       continue;
     }
-    const double read_share = has_twin(forecast.tasks, index) ? 1.0 / state.settings.tape_copies : 1;
+    const double read_share = has_twin(tasks, index) ? 1.0 / state.settings.tape_copies : 1;
     const double latency_s =
-        is_repack ? add_repack(state, spaces.at(tape.pool_id), tape, read_share, backlog) : mounts_s;
-    const double drive_s = backlog.drive_s[tape.library_id] += cycle_s / 2;  // The erase, which needs no locate.
+        is_repack ? add_repack(state, spaces.at(tape.pool_id), task, read_share, backlog) : mounts_s;
+    const double erase_s = cycle_s / 2 + 2 * state.model.get_locate_s(tape.first_dead_position.value_or(0), tape);
+    const double drive_s = backlog.drive_s[tape.library_id] += erase_s;
     const auto get_backlog_s = [&](double drive_count) {
       return std::max({drive_s / drive_count, backlog.buffer_s, backlog.tape_space_s[tape.pool_id] - mounts_s});
     };
@@ -183,12 +215,12 @@ ReclaimForecast forecast_reclaim(const ClusterState& state, const std::map<PoolI
     task.urgency = std::min(kMaxUrgency, (get_backlog_s(expected_share * expected_count) + mounts_s) / time_left_s);
     task.finish_at_s =
         state.now_s + std::max(latency_s, get_backlog_s(state.count_usable_drives(tape.library_id)) + mounts_s);
-    double& library_urgency = forecast.library_urgencies[tape.library_id];
-    library_urgency =
-        std::max(library_urgency, get_backlog_s(expected_count) / std::max(cycle_s, time_left_s - mounts_s));
+    task.library_urgency = get_backlog_s(expected_count) / std::max(cycle_s, time_left_s - mounts_s);
+    task.needed_drive_count = std::max<double>(is_past_latest_start(state, task),
+                                               drive_s / std::max(kEraseCycles * cycle_s, time_left_s - latency_s));
   }
-  propagate_urgencies(forecast.tasks);
-  return forecast;
+  propagate_urgencies(tasks);
+  return tasks;
 }
 
 }  // namespace fta::scheduler

@@ -15,11 +15,34 @@ constexpr double kMostlyDeadRatio = 2.0 / 3;
 constexpr double kMaxPurgeLagS = 1;
 constexpr double kShortageDeadRatio = 0.1;
 constexpr double kShortagePriority = 0.8;
-// Every repack starts once this fraction of the deadline has passed, which leaves time for a wrong forecast.
-constexpr double kLatestStartFraction = 0.55;
+constexpr double kOwnStartUrgency = 0.7;
+constexpr double kCachedCycles = 3;
 
-double get_dead_ratio(const TapeState& tape) {
-  return 1.0 * tape.dead_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
+// Of the part of the tape that the repack covers.
+double get_dead_ratio(const ReclaimTask& task) {
+  return task.tape->dead_bytes / std::max(1.0, task.tape->dead_bytes + task.moved_share * task.tape->live_bytes);
+}
+
+// True if a delete near its end has just closed the tape to writes. The buffer probably still holds the files after
+// the deleted ones, so a repack now needs no read, and the tape then takes writes again.
+bool is_closed_by_delete(const ClusterState& state, const ReclaimTask& task) {
+  const TapeState& tape = *task.tape;
+  return task.moved_share < state.tuning.immediate_repack_share && !tape.is_full && state.purge_lag_s < kMaxPurgeLagS &&
+         state.get_age_s(tape.used_at_s) < kCachedCycles * state.model.cycle_s && !tape.is_repack_target &&
+         !can_repack_after_write(state, tape, 0);
+}
+
+// See RepackStarter::try_start. Zero if the repack should wait, so that more deletes can share it.
+double get_drive_multiple(const ClusterState& state, const ReclaimTask& task) {
+  // Until the repack starts, a delete of the first file would extend it to the whole tape under the same deadline.
+  const double max_latency_s = get_repack_latency_s(state, get_live_s(state, *task.tape));
+  if (task.own_urgency >= kOwnStartUrgency || max_latency_s >= get_time_left_s(state, task.deadline_at_s) ||
+      is_closed_by_delete(state, task)) {
+    return 4;
+  }
+  if (is_past_latest_start(state, task) || task.library_urgency >= state.tuning.guarantee_start_urgency) return 2;
+  // Only enough repacks for the paced drives, because users' mounts would read further ones ahead of earlier deadlines.
+  return task.urgency >= state.tuning.repack_start_priority ? std::max(0.3, 1.25 * task.library_urgency) : 0;
 }
 
 // Starts, most dead first, the repacks that a short pool needs, and the cheap ones while drives are idle.
@@ -38,7 +61,7 @@ void start_early_repacks(const ClusterState& state, const std::vector<ReclaimTas
     // The purge of a large delete may still be emptying the tape.
     if (state.get_age_s(tape.oldest_delete_at_s.value_or(state.now_s)) < state.model.cycle_s) continue;
     const LibraryState& library = state.libraries.at(tape.library_id);
-    const double dead_ratio = get_dead_ratio(tape);
+    const double dead_ratio = get_dead_ratio(task);
     const double min_dead_ratio = plan.exhausted_pool_ids.contains(tape.pool_id) ? 0.01 : kShortageDeadRatio;
     if (is_low_on_scratch(starter.get_space(tape.pool_id)) && tape.is_full && dead_ratio >= min_dead_ratio) {
       candidates.push_back({dead_ratio, &tape, 0.25});
@@ -49,6 +72,18 @@ void start_early_repacks(const ClusterState& state, const std::vector<ReclaimTas
   }
   std::ranges::stable_sort(candidates, std::greater{}, &Candidate::dead_ratio);
   for (const Candidate& candidate : candidates) starter.try_start(*candidate.tape, candidate.drive_multiple);
+}
+
+// True if the tape's repack has no buffer space, and no rewrite is about to free any. In a pool with no tape to spare
+// the space is then held by deferred repairs, which wait for this repack.
+bool should_borrow_recall_space(const ClusterState& state, const PoolSpace& space, const TapeState& tape) {
+  const PoolState& pool = state.pools.at(tape.pool_id);
+  if (!is_exhausted(space) || space.has_repack_mount || pool.repack_queue.job_count > 0) return false;
+  const auto queues = state.recall_queues.find(tape.tape_id);
+  return queues != state.recall_queues.end() && std::ranges::all_of(queues->second, [&](const QueueSummary& queue) {
+           return !state.buffer.can_store_file(queue.min_file_bytes, true) &&
+                  state.buffer.can_store_file(queue.min_file_bytes, false);
+         });
 }
 
 // An outage of drives or a disabled tape may end in time, so it counts only from when it uses up the safety margin.
@@ -80,15 +115,18 @@ void add_deadline_alarms(const ClusterState& state, const std::vector<ReclaimTas
 
 }  // namespace
 
-bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles) {
+bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles, bool is_repack) {
   if (tape.is_scratch) return true;
-  const double time_left_s = get_time_left_s(state, get_deadline_at_s(state, tape));
+  const double time_left_s = get_time_left_s(  // The write erases a tail.
+      state, needs_repack(tape) ? get_deadline_at_s(state, tape) : state.now_s + state.settings.reclaim_deadline_s);
   const bool is_repacked_before_full =
-      tape.dead_bytes > 0 && state.model.get_transfer_s(tape.get_free_bytes()) > time_left_s;
+      needs_repack(tape) && state.model.get_transfer_s(tape.get_free_bytes()) > time_left_s;
   if (is_repacked_before_full && state.tuning.should_close_dirty_tapes) return false;
-  const double latency_s = get_repack_latency_s(state, tape) + write_cycles * state.model.cycle_s;
+  const double latency_s = get_repack_latency_s(state, get_live_s(state, tape)) + write_cycles * state.model.cycle_s;
+  const double max_urgency =
+      is_repack || tape.is_repack_target ? state.tuning.max_repack_tape_urgency : state.tuning.max_tape_urgency;
   // A deadline that no tape could meet must not cut every tape short.
-  return get_live_s(state, tape) < state.model.cycle_s || latency_s < state.tuning.max_tape_urgency * time_left_s;
+  return get_live_s(state, tape) < state.model.cycle_s || latency_s < max_urgency * time_left_s;
 }
 
 double ReclaimPlan::get_priority(TapeId tape_id) const {
@@ -111,16 +149,13 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     plan.alarms.push_back(fmt::format("pool {} has no scratch tape for new files ({} held back for repack)", pool.name,
                                       space.scratch_count));
   }
-  const ReclaimForecast forecast = forecast_reclaim(state, starter.get_spaces());
-  const std::vector<ReclaimTask>& tasks = forecast.tasks;
-  plan.guarantee = ReclaimGuarantee(state, forecast);
+  const std::vector<ReclaimTask> tasks = forecast_reclaim(state, starter.get_spaces());
+  plan.guarantee = ReclaimGuarantee(state, tasks);
   for (const ReclaimTask& task : tasks) {
     const TapeState& tape = *task.tape;
-    const bool is_late =
-        task.deadline_at_s - state.now_s < (1 - kLatestStartFraction) * state.settings.reclaim_deadline_s;
-    if (tape.dead_bytes > 0 && (task.urgency >= state.tuning.repack_start_priority || is_late)) {
-      starter.try_start(tape, task.own_urgency >= state.tuning.repack_start_priority ? 4 : 2);
-    }
+    const bool is_late = is_past_latest_start(state, task);
+    const double drive_multiple = tape.dead_bytes > 0 ? get_drive_multiple(state, task) : 0;
+    if (drive_multiple > 0) starter.try_start(tape, drive_multiple);
     if (needs_erase(tape)) plan.erase_tape_ids.push_back(tape.tape_id);
     if (!needs_erase(tape) && !tape.is_repacking) continue;
     // Work that is on schedule yields to users; it overtakes them as it falls behind.
@@ -129,11 +164,16 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
       const bool is_needed_now = tape.intact_length || is_low_on_scratch(starter.get_space(tape.pool_id));
       priority = std::max(priority, is_needed_now ? kShortagePriority : 0);
       plan.max_priority = std::max(plan.max_priority, priority);
+      if (should_borrow_recall_space(state, starter.get_space(tape.pool_id), tape))
+        plan.borrowing_tape_ids.push_back(tape.tape_id);
     }
     plan.priorities[tape.tape_id] = priority;
   }
   start_early_repacks(state, tasks, plan, starter);
   plan.repack_tape_ids = starter.finish_starts();
+  std::ranges::copy_if(plan.repack_tape_ids, std::back_inserter(plan.suffix_repack_tape_ids), [&](TapeId tape_id) {
+    return should_keep_prefix(state, starter.get_space(state.find_tape(tape_id)->pool_id));
+  });
   add_deadline_alarms(state, tasks, plan);
   plan.verify_tape_ids = select_verify_tapes(state);
   return plan;
@@ -145,10 +185,16 @@ void add_maintenance_demands(const ClusterState& state, const ReclaimPlan& plan,
     if (!state.is_mountable(tape) || (tape.has_mount() && !is_running)) return;
     demands.push_back({.kind = kind,
                        .tape = &tape,
+                       .queue = kind == MountKind::read ? &state.recall_queues.at(tape.tape_id).front() : nullptr,
                        .is_running = is_running,
                        .priority = std::max(priority, kBackgroundPriority / 2),
                        .remaining_s = remaining_s});
   };
+  for (const TapeId tape_id : plan.borrowing_tape_ids) {
+    const TapeState* tape = state.find_tape(tape_id);
+    if (tape != nullptr && state.recall_queues.contains(tape_id))
+      add_demand(MountKind::read, *tape, plan.get_priority(tape_id), state.model.cycle_s);
+  }
   for (const TapeId tape_id : plan.erase_tape_ids) {
     const TapeState* tape = state.find_tape(tape_id);
     if (tape != nullptr && needs_erase(*tape)) add_demand(MountKind::erase, *tape, plan.get_priority(tape_id), 0);

@@ -6,16 +6,19 @@
 namespace fta::scheduler {
 
 // False if, after `write_cycles` more of writing, the tape would hold more than one drive can read back in time for the
-// reclaim deadline of its oldest delete, or of a delete now.
-bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles);
+// reclaim deadline of its oldest delete, or of a delete now. Tapes that take rewrites are kept shorter.
+bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles,
+                            bool is_repack = false);
 
 struct ReclaimPlan {
-  std::vector<TapeId> repack_tape_ids;  // To start now.
+  std::vector<TapeId> repack_tape_ids;         // To start now.
+  std::vector<TapeId> suffix_repack_tape_ids;  // See ApplyDecisions.
   // The tapes that are being repacked or need an erase. A priority of 1 means that the deadline is met only if the
   // work gets its share of the drives from now on.
   std::unordered_map<TapeId, double> priorities;
   double max_priority = 0;
   ReclaimGuarantee guarantee;
+  std::vector<TapeId> borrowing_tape_ids;  // See ApplyDecisions.
   std::vector<TapeId> erase_tape_ids;
   std::vector<TapeId> verify_tape_ids;
   std::set<PoolId> exhausted_pool_ids;      // Ingest can get no new tape.
@@ -30,7 +33,7 @@ struct ReclaimPlan {
 // Takes time linear in the number of tapes, so the policy calls it less often than it decides.
 ReclaimPlan plan_reclaim(const ClusterState& state);
 
-// Appends the erase and verify mounts of `plan` that are still needed.
+// Appends the erase, verify and borrowing read mounts of `plan` that are still needed.
 void add_maintenance_demands(const ClusterState& state, const ReclaimPlan& plan, std::vector<Demand>& demands);
 
 }  // namespace fta::scheduler

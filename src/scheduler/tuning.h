@@ -39,16 +39,20 @@ struct Tuning {
   double balance_margin = 0.04;         // A recall moves to a library in which a priority this much lower gets a drive.
   bool should_expedite_reads = true;    // Interactive jobs pass the other jobs of their tape.
   bool should_steal_reads = true;       // Moves waiting recalls to the other copy while its library has idle drives.
-  double repack_share = 0.3;            // Of the drives; the least that the reclaim plan counts on.
-  double repack_start_priority = 0.7;   // Repack starts when it needs this fraction of the time left.
-  double repack_priority_factor = 0.3;  // The priority of reclaim work that is just on schedule.
-  double guarantee_start_urgency = 0.5;  // Reclaim that needs this fraction of all drive time starts to pass users.
-  double guarantee_full_urgency = 0.75;  // From this fraction on it passes them on every drive.
-  double max_tape_urgency = 0.35;        // A tape takes writes until its repack needs this fraction of the time left.
-  double repack_horizon_cycles = 0.25;   // Like write_horizon_cycles. Short, since queued rewrites hold buffer space.
-  double repack_buffer_share = 0.35;     // Repack reads start only while repack holds less of the buffer.
-  double recall_space_cycles = 0.25;     // A read counts this much of its transfer against the free buffer space.
-  bool should_close_dirty_tapes = true;  // Stops appending to a tape that must be repacked before it would be full.
+  double repack_share = 0.3;            // Of the drives, for reads at priority 1.
+  double repack_start_priority = 0.35;  // Repack starts when it needs this fraction of the time left.
+  double repack_priority_factor = 0.05;   // The priority of reclaim work that is just on schedule.
+  double reclaim_pace_priority = 0.6;     // That of the drives which an even rate up to the deadline needs.
+  double guarantee_start_urgency = 0.5;   // Reclaim that needs this fraction of all drive time starts to pass users.
+  double guarantee_full_urgency = 0.75;   // From this fraction on it passes them on every drive.
+  double max_tape_urgency = 0.6;          // A tape takes writes until its repack needs this fraction of the time left.
+  double max_repack_tape_urgency = 0.22;  // Lower, because a tape of rewrites holds more datasets that can be deleted.
+  double repack_horizon_cycles = 1.5;     // Like write_horizon_cycles.
+  double immediate_repack_share = 0.3;    // A tape that a delete closes is repacked at once if less of it must move.
+  bool should_keep_prefixes = true;       // False: a repack also moves the files before the first dead byte.
+  double repack_buffer_share = 0.35;      // Repack reads start only while repack holds less of the buffer.
+  double recall_space_cycles = 0.25;      // A read counts this much of its transfer against the free buffer space.
+  bool should_close_dirty_tapes = true;   // Stops appending to a tape that must be repacked before it would be full.
 
   // The cta baseline: the work and the age from which a queue may mount, and whether small requests have a mount
   // policy of higher priority.
@@ -62,7 +66,8 @@ struct Tuning {
              popularity_window_cycles, max_prefetch_horizon_cycles, min_prefetch_horizon_cycles, empty_drive_share,
              library_cost_scale, should_expedite_reads, should_steal_reads, repack_priority_factor, repack_share,
              repack_start_priority, max_tape_urgency, guarantee_start_urgency, guarantee_full_urgency,
-             repack_horizon_cycles, repack_buffer_share, recall_space_cycles, should_close_dirty_tapes,
+             repack_horizon_cycles, reclaim_pace_priority, max_repack_tape_urgency, immediate_repack_share,
+             should_keep_prefixes, repack_buffer_share, recall_space_cycles, should_close_dirty_tapes,
              cta_threshold_cycles, cta_age_cycles, is_cta_interactive_first)
 };
 

@@ -10,6 +10,7 @@ namespace {
 constexpr double kMinWritePriority = 0.05;
 // From this fraction of its target on, the priority of ingest grows faster: its batches are about to get too short.
 constexpr double kLateIngestRatio = 0.8;
+constexpr double kMinRewritePriority = 0.15;
 constexpr double kRewritesPerRead = 1.25;  // Write mounts per pool. Above 1, so that a backlog shrinks.
 
 // Includes an upper bound of the framing.
@@ -80,7 +81,7 @@ void add_write_demands(const ClusterState& state, const ReclaimPlan& plan, FairS
         {fmt::format("ingest/{}", pool_id), tuning.ingest_share * fill_factor * drive_count, 4 * ingest_wait_s},
         size_write_mounts(state, pool_id, false, ingest_wait_s), state.now_s, demands);
     // Rewrites precede the reads that feed them, so that repack does not accumulate in the buffer.
-    const double max_priority = std::max(0.5, 1.2 * plan.max_priority);
+    const double max_priority = std::max(kMinRewritePriority, 1.2 * plan.max_priority);
     std::vector<Demand> repack_demands =
         size_write_mounts(state, pool_id, true, repack_wait_s / std::max(2.0, max_priority));
     for (Demand& demand : repack_demands) demand.priority = std::min(demand.priority, max_priority);
@@ -96,7 +97,7 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   // A repack has taken a spare tape, and needs what is left of it.
   if (scratch_count < 0 && space.repacking_count > 0) return {};
 
-  std::vector<std::pair<std::array<int64_t, 6>, const TapeState*>> ranked_tapes;
+  std::vector<std::pair<std::array<int64_t, 8>, const TapeState*>> ranked_tapes;
   for (const TapeState* tape : pool.tapes) {
     if (!tape->is_appendable() || (tape->drive != nullptr && !tape->is_loaded_and_idle())) continue;
     if (!state.is_mountable(*tape)) continue;
@@ -105,14 +106,17 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
         tape->capacity_bytes < space.max_capacity_bytes) {
       continue;
     }
-    const bool is_suitable = has_space(*tape, queue.max_file_bytes) && can_repack_after_write(state, *tape, 2) &&
+    const bool is_suitable = has_space(*tape, queue.max_file_bytes) &&
+                             can_repack_after_write(state, *tape, 2, is_repack) &&
                              (tape->is_scratch || !state.recall_queues.contains(tape->tape_id));
+    // A locate or rewind takes longer per byte on a small cartridge, and repack leaves many of them partly written.
+    const bool is_small = 2 * tape->capacity_bytes <= space.max_capacity_bytes;
     const bool is_same_kind = tape->is_scratch || tape->is_repack_target == is_repack;
     const int64_t preferred_bytes =
         tape->is_scratch ? tape->capacity_bytes + (tape->dead_bytes > 0) : tape->end_position;
-    ranked_tapes.push_back(
-        {{!is_suitable, tape->drive == nullptr, tape->is_scratch, !is_same_kind, -preferred_bytes, tape->tape_id.value},
-         tape});
+    ranked_tapes.push_back({{!is_suitable, is_small, !is_repack && !is_same_kind, tape->drive == nullptr,
+                             tape->is_scratch, !is_same_kind, -preferred_bytes, tape->tape_id.value},
+                            tape});
   }
   const size_t sorted_count = std::min<size_t>(ranked_tapes.size(), state.usable_drive_count + space.spare_count);
   std::ranges::partial_sort(ranked_tapes, ranked_tapes.begin() + sorted_count);

@@ -38,8 +38,12 @@ bool ModelCatalog::unqueue_archive_job(size_t file_index, size_t pool_index) {
   return was_queued;
 }
 
-std::optional<size_t> ModelCatalog::select_dataset(ModelTape& tape, const ArchiveQueue& queue, const Claim& claim) {
+std::optional<size_t> ModelCatalog::select_dataset(const ModelTape& tape, const ArchiveQueue& queue,
+                                                   const Claim& claim) {
   const ArchiveJob& oldest = *queue.find_oldest_job();
+  const ArchiveJob* next = tape.dataset_indexes.empty() ? nullptr : queue.find_oldest_job(tape.dataset_indexes.back());
+  if (claim.is_repack && next != nullptr && next->created_at_s - oldest.created_at_s < 3 * claim.max_bypass_s)
+    return next->dataset_index;
   if (std::ranges::count(tape.dataset_indexes, oldest.dataset_index) > 0) return oldest.dataset_index;
   const bool may_wait = library_costs_[tape.info.library_id].has_spare_drives;
   if (const double age_s = now_s - oldest.created_at_s; age_s < claim.max_bypass_s * (1 + may_wait)) {
@@ -55,8 +59,7 @@ std::optional<size_t> ModelCatalog::select_dataset(ModelTape& tape, const Archiv
     });
     if (may_wait && age_s < std::min(2.0, tape_count) * claim.max_bypass_s / 2) return std::nullopt;
   }
-  if (tape.dataset_indexes.size() == kTapeDatasetCount) tape.dataset_indexes.erase(tape.dataset_indexes.begin());
-  return tape.dataset_indexes.emplace_back(oldest.dataset_index);
+  return oldest.dataset_index;
 }
 
 // The datasets are written in the order of their oldest jobs.
@@ -84,6 +87,9 @@ std::vector<size_t> ModelCatalog::take_jobs(ModelTape& tape, Claim& claim) {
     const std::optional<size_t> dataset_index = select_dataset(tape, queue, claim);
     claim.is_waiting = !dataset_index;
     if (claim.is_waiting) break;
+    std::erase(tape.dataset_indexes, *dataset_index);
+    if (tape.dataset_indexes.size() == kTapeDatasetCount) tape.dataset_indexes.erase(tape.dataset_indexes.begin());
+    tape.dataset_indexes.push_back(*dataset_index);
     while (const ArchiveJob* job = queue.find_oldest_job(dataset_index)) {
       const size_t file_index = job->file_index;
       const ModelFile& file = files_[file_index];

@@ -121,7 +121,7 @@ class ModelCatalog {
   void queue_recall(size_t file_index, bool is_rerouting);
   void remove_recall_job(ModelFile& file);
   int get_read_cost(const ModelTape& tape) const;
-  std::optional<size_t> select_dataset(ModelTape& tape, const ArchiveQueue& queue, const Claim& claim);
+  std::optional<size_t> select_dataset(const ModelTape& tape, const ArchiveQueue& queue, const Claim& claim);
   std::vector<size_t> take_jobs(ModelTape& tape, Claim& claim);
   void queue_archive_job(size_t file_index, size_t pool_index);
   bool unqueue_archive_job(size_t file_index, size_t pool_index);

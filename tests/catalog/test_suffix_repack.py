@@ -141,3 +141,16 @@ def test_tape_is_not_truncated_if_a_segment_row_is_missing(catalog, file_ids):
     tape = get_tape(catalog, 1)
     assert tape["is_disputed"] and tape["generation"] == 1
     catalog.query("INSERT INTO segments TABLE hidden")
+
+
+@pytest.mark.parametrize("lead_s, expected_path", [(20, "/a/2"), (40, "/b/1")])
+def test_repack_mount_stays_with_its_last_dataset_under_a_backlog(catalog, lead_s, expected_path):
+    times_s = {catalog.put(path): time_s for path, time_s in (("/a/1", 0), ("/b/1", 1), ("/a/2", 1 + lead_s))}
+    catalog.archive()
+    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.maintain()
+    for file_id, time_s in times_s.items():
+        catalog.query("UPDATE archive_jobs SET created_at_s = %s WHERE file_id = %s", time_s, file_id)
+    mount = catalog.mount(2, "write", is_repack=True)
+    claims = [catalog.claim(mount, max_file_count=1, max_bypass_s=10) for _ in range(2)]
+    assert [claim["jobs"][0]["path"] for claim in claims] == ["/a/1", expected_path]

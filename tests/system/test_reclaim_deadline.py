@@ -52,6 +52,38 @@ def test_repairs_leave_a_full_pool_able_to_reclaim(cluster):
     cluster.check_audit()
 
 
+@pytest.mark.settings(tapes=10, tape_capacity_bytes=1_050_000, buffer_capacity_bytes="1MB", recall_floor_fraction=0.25,
+                      reclaim_deadline_s=60, catalog_members=1)
+def test_full_pool_reclaims_while_deferred_repairs_hold_the_repack_space(cluster):
+    contents = write_archived_files(cluster, "/data", [100_000] * 40)
+    damaged_paths = [f"/data/{index}" for index in (0, 10, 20, 30, 1, 11, 21, 31)]
+    # The repack space holds one file on each of the three nodes. The spare tape takes the repairs of one tape only.
+    with cluster.arm_fault_point("repack.before_sweep", "pause", role="scheduler"):
+        for path in damaged_paths:
+            copy = get_copies(cluster, path)[0]
+            cluster.query_catalog(f"UPDATE segments SET is_damaged = true WHERE position = {copy.position} "
+                                  f"AND tape_id = (SELECT tape_id FROM tapes WHERE name = '{copy.tape}')")
+        cluster.query_catalog("SELECT reconcile_files(ARRAY(SELECT file_id FROM damaged_segments))")
+        wait_until(lambda: len(cluster.query_catalog("SELECT 1 FROM archive_jobs WHERE retry_at_s IS NOT NULL")) >= 3,
+                   description="three deferred repairs")
+    check_reclaim(cluster, contents, ["/data/25"], 60)
+    cluster.check_audit()
+
+
+@pytest.mark.settings(reclaim_deadline_s=20, catalog_members=1)
+def test_repack_leaves_the_files_before_the_deleted_one_in_place(cluster):
+    contents = write_archived_files(cluster, "/data", [100_000] * 6)
+    for deleted_index, expected_indexes in ((3, [0, 1, 2]), (1, [0, 4, 5])):
+        copies = {path: get_copies(cluster, path) for path in contents}
+        check_reclaim(cluster, contents, [f"/data/{deleted_index}"], 20)
+        unmoved_paths = [path for path in contents if get_copies(cluster, path) == copies[path]]
+        assert unmoved_paths == [f"/data/{index}" for index in expected_indexes]
+    cluster.evict(list(contents))
+    contents |= write_archived_files(cluster, "/later", [100_000] * 2)
+    assert cluster.recall(list(contents)) == contents
+    cluster.check_audit()
+
+
 @pytest.mark.settings(buffer_capacity_bytes="8MB", tape_capacity_bytes="20MB", reclaim_deadline_s=90, catalog_members=1)
 def test_deadline_holds_with_files_that_nearly_fill_the_repack_space(cluster):
     generator = random.Random(1)

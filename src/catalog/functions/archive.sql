@@ -40,8 +40,15 @@ CREATE FUNCTION choose_dataset(oldest archive_jobs, own_dataset_ids bigint[], ma
 LANGUAGE plpgsql AS $$
 DECLARE
   age_s float8 := abs(get_time() - oldest.created_at_s);
+  max_rewrite_lead_s CONSTANT float8 := 3 * max_bypass_s;
+  last_dataset bigint := own_dataset_ids[cardinality(own_dataset_ids)];
   oldest_own archive_jobs;
 BEGIN
+  IF oldest.is_repack AND last_dataset <> oldest.dataset_id AND may_have_own_jobs THEN
+    oldest_own := lock_oldest_dataset_job(ARRAY[last_dataset], oldest.pool_id, true);
+    dataset := last_dataset;
+    IF oldest_own.created_at_s - oldest.created_at_s < max_rewrite_lead_s THEN RETURN; END IF;
+  END IF;
   dataset := oldest.dataset_id;
   IF dataset = ANY (own_dataset_ids) OR age_s >= max_bypass_s * (1 + may_wait::int) THEN RETURN; END IF;
   IF may_have_own_jobs THEN oldest_own := lock_oldest_dataset_job(own_dataset_ids, oldest.pool_id, oldest.is_repack); END IF;
@@ -139,7 +146,8 @@ BEGIN
     FROM choose_dataset(oldest, own_dataset_ids, max_bypass_s, may_wait, may_have_own_jobs, mounted_dataset_ids);
     is_waiting := dataset IS NULL;
     EXIT WHEN is_waiting;
-    IF dataset <> ALL (own_dataset_ids) THEN own_dataset_ids := own_dataset_ids[cardinality(own_dataset_ids) - 6:] || dataset; END IF;
+    own_dataset_ids := array_remove(own_dataset_ids, dataset);
+    own_dataset_ids := own_dataset_ids[cardinality(own_dataset_ids) - 6:] || dataset;
     first_index := cardinality(claimed_ids) + 1;
     OPEN dataset_jobs;
     LOOP

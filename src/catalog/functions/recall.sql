@@ -21,6 +21,7 @@ DECLARE
   id int := (SELECT tape_id FROM mounts WHERE mount_id = (request->>'mount_id')::bigint);
   start_position bigint := request->>'start_position';
   is_unblocked boolean := (SELECT id = ANY (unblocked_tape_ids) FROM scheduler_state);
+  is_borrowing boolean := (SELECT id = ANY (borrowing_tape_ids) FROM scheduler_state);
   blocked_users text[] := CASE WHEN is_unblocked THEN '{}' ELSE get_blocked_users() END;
   max_file_count bigint := (SELECT small_request_file_count FROM scheduler_state WHERE id = ANY (expedited_tape_ids));
 BEGIN
@@ -30,7 +31,8 @@ BEGIN
     IF NOT FOUND THEN max_file_count := NULL; END IF;
   END IF;
   RETURN to_jsonb(ARRAY(
-    SELECT jsonb_build_object('space_class', CASE WHEN user_name = '' OR is_unblocked THEN 'repack' ELSE 'recall' END,
+    SELECT jsonb_build_object('space_class', CASE WHEN (user_name = '' OR is_unblocked) AND NOT is_borrowing
+                                                  THEN 'repack' ELSE 'recall' END,
                               'age_s', abs(get_time() - created_at_s), 'segment', (
              SELECT description FROM described_segments
              WHERE file_id = job.file_id AND tape_id + 0 = id AND position + 0 = job.position))

@@ -136,6 +136,7 @@ CREATE FUNCTION apply_decisions(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS
 DECLARE
   stopped_ids bigint[] := select_ids(request, '$.stopped_mount_ids[*]');
   repack_ids int[] := select_ids(request, '$.repack_tape_ids[*]');
+  borrowing_ids int[] := select_ids(request, '$.borrowing_tape_ids[*]');
   suffix_ids int[] := select_ids(request, '$.suffix_repack_tape_ids[*]');
   expedited_ids int[] := select_ids(request, '$.expedited_tape_ids[*]');
   unblocked_ids int[] := select_ids(request, '$.unblocked_tape_ids[*]');
@@ -151,7 +152,8 @@ BEGIN
   UPDATE scheduler_state
   SET expedited_tape_ids = expedited_ids, small_request_file_count = small_count, popularity_window_s = window_s
   WHERE (expedited_tape_ids, small_request_file_count, popularity_window_s) <> (expedited_ids, small_count, window_s);
-  UPDATE scheduler_state SET unblocked_tape_ids = unblocked_ids WHERE unblocked_tape_ids <> unblocked_ids;
+  UPDATE scheduler_state SET unblocked_tape_ids = unblocked_ids, borrowing_tape_ids = borrowing_ids
+  WHERE (unblocked_tape_ids, borrowing_tape_ids) <> (unblocked_ids, borrowing_ids);
   FOR cost IN SELECT jsonb_array_elements(request->'library_costs') LOOP
     horizon_s := coalesce((cost->'prefetch_horizon_s')::float8, 0);
     UPDATE libraries SET read_cost = (cost->'read_cost')::int, has_spare_drives = cost @> '{"has_spare_drives": true}',

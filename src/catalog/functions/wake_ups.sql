@@ -51,7 +51,8 @@ CREATE TRIGGER wake_repairs AFTER INSERT ON repair_cursors EXECUTE FUNCTION send
 CREATE TRIGGER wake_repacks AFTER INSERT OR UPDATE ON repack_cursors FOR EACH ROW
   EXECUTE FUNCTION send_wake_up('repacks');
 CREATE TRIGGER wake_reclaim AFTER UPDATE ON tapes FOR EACH ROW
-  WHEN (NEW.live_file_count = 0 OR NEW.intact_length IS NOT NULL) EXECUTE FUNCTION send_wake_up('reclaim');
+  WHEN (NEW.live_file_count = 0 OR NEW.intact_length IS NOT NULL OR NEW.repack_position > 0)
+  EXECUTE FUNCTION send_wake_up('reclaim');
 CREATE TRIGGER wake_links AFTER UPDATE OF needs_rewrite ON entry_links FOR EACH ROW
   WHEN (NEW.needs_rewrite) EXECUTE FUNCTION send_wake_up('links');
 CREATE TRIGGER wake_pins AFTER INSERT ON pin_waiters FOR EACH ROW EXECUTE FUNCTION send_wake_up('pins');
