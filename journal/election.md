@@ -15,7 +15,7 @@ connections to the new primary.
 | `synchronous_standby_names` | Fixed; with the term in each name | With the term. Otherwise a standby that missed an election confirms a later term of the same primary, and may then rewind to a term in between |
 | The candidate is behind | It streams from the highest; it names that one as its successor | The successor, which costs one sync. It streams only from an unverified member, and in a switchover |
 | Replication slots | None, with `wal_keep_size`; one for each member | Slots. With `ANY 2`, a standby's half-open old connection and its new one would count as two |
-| Forks at a cold start | Rewind to the highest standby; leave them out of the comparison | Left out. Nothing is rewound or discarded without a primary |
+| Forks at a cold start | Rewind to the highest standby; leave them out of the comparison | Left out, unless the others are in dispute. Always leaving them out gave the checker's seed 3007 no primary |
 | The member list | In the catalog; beside the promise, ordered by (term, version) | Beside the promise, because an election must work without a database. It follows MongoDB's published logless reconfiguration |
 
 ## What each change gave

@@ -167,6 +167,11 @@ class ComparisonPass {
     }));
     FTA_TRY(run_check(members, "pg_xact", [&](bool) -> Status {
       transaction_id_ = FTA_TRY(find_differing_transaction(members));
+      if (!transaction_id_) return {};
+      if (const auto index = FTA_TRY(find_wrong_status(members, *transaction_id_))) {
+        (*index == 0 ? result_.first_damage : result_.second_damage) =
+            fmt::format("pg_xact: the status of transaction {} contradicts its commit timestamp", *transaction_id_);
+      }
       return {};
     }));
     std::vector<Step> steps;

@@ -232,7 +232,8 @@ Order Election::advance_without_leader(const Statuses& voters) {
   wait_reason_ = "waiting for the comparison of the members";
   const ElectionStatus& highest = *std::ranges::max_element(
       voters, {}, [](const auto& voter) { return voter.is_running ? voter.position : WalPosition(); });
-  const bool is_behind = !server_.is_empty && highest.is_running && highest.position > server_.position;
+  const bool can_mirror = !server_.is_empty || order_.kind == OrderKind::mirror;  // It is empty during a rewind.
+  const bool is_behind = can_mirror && highest.is_running && highest.position > server_.position;
   return is_behind ? mirror_member(highest.name) : Order();
 }
 

@@ -74,7 +74,7 @@ struct ElectionMessage {
 enum class OrderKind {
   fence,   // Be a standby with no upstream and no WAL receiver. A primary restarts as one.
   create,  // Create the database.
-  mirror,  // Stream from the standby `upstream`. Confirms nothing, and never rewinds or discards the copy.
+  mirror,  // Stream from the standby `upstream`. Confirms nothing, and rewinds only to decide a dispute.
   follow,  // Stream from `upstream`, and confirm commits of `term` only. Rewinds or clones the copy if necessary.
   lead,    // Be promoted to timeline `term`, at most once, and commit on a majority of `member_names`.
 };

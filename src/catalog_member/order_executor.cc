@@ -18,6 +18,7 @@ constexpr double kStartIntervalS = 0.03;
 constexpr double kMonitorIntervalS = 0.1;
 constexpr double kRetryDelayS = 0.3;
 constexpr double kCheckpointDelayS = 3;
+constexpr int kStallFailureCount = 10;  // This many failed starts count as a stall.
 constexpr double kSampleIntervalS = 1;
 
 }  // namespace
@@ -26,13 +27,20 @@ Status OrderExecutor::execute_orders(const std::stop_token& stop) {
   stop_ = stop;
   while (!stop.stop_requested()) {
     const Order order = runner_.wait_for_order(state_.order.id, 0, stop);
-    if (std::exchange(state_.order, order) != order) report_progress(OrderProgress::pending);
+    if (std::exchange(state_.order, order) != order) {
+      stall_detector_.reset();
+      report_progress(OrderProgress::pending);
+    }
     Error error = execute_order().error();
     if (is_order_obsolete()) continue;
     if (std::exchange(state_.problem, error.message) != error.message) spdlog::warn("{}", error.message);
     ++state_.failure_count;
     // A server that cannot start stays fenced, and keeps the position that recover_from_stall has reported.
     if (order.kind != OrderKind::fence || state_.server.is_running) report_progress(OrderProgress::failed);
+    if (error.code == ErrorCode::corrupt && state_.failure_count % kStallFailureCount == 0) {
+      stall_detector_.record_stall();
+      error.code = ErrorCode::timeout;
+    }
     if (error.code != ErrorCode::timeout) {
       if (const Status status = wait_for_progress(kRetryDelayS); !status) error = status.error();
     }
@@ -83,7 +91,7 @@ Status OrderExecutor::monitor_server(const std::function<Result<bool>()>& is_ful
 
 Status OrderExecutor::open_server() {
   while (!refresh_state()) {
-    if (!postgresql_.is_started()) return make_error(ErrorCode::internal, "PostgreSQL has exited during recovery");
+    if (!postgresql_.is_started()) return make_error(ErrorCode::corrupt, "PostgreSQL has exited during recovery");
     FTA_TRY(wait_for_progress(kStartIntervalS));
   }
   return {};
@@ -128,6 +136,14 @@ Status OrderExecutor::remove_unreached_timelines() {
   return fence_server();
 }
 
+// A clone or a rewind opens only after it has streamed some more WAL.
+Status OrderExecutor::finish_copy(const NodeConfig& source) {
+  if (state_.server.is_running || !postgresql_.needs_more_wal()) return {};
+  FTA_TRY(postgresql_.kill_server());
+  FTA_TRY(postgresql_.start_server(&source));
+  return open_server();
+}
+
 Status OrderExecutor::mirror_member() {
   const NodeConfig source = FTA_TRY(find_upstream());
   FTA_TRY(fence_server());
@@ -136,8 +152,17 @@ Status OrderExecutor::mirror_member() {
   const auto connection = FTA_TRY(connect_as_superuser(members_, source));
   const UpstreamHistory history = FTA_TRY(read_upstream_history(*connection, FTA_TRY(postgresql_.get_system_id())));
   if (!history.contains_position(state_.server.position)) {
-    state_.is_unable_to_catch_up = true;
-    return make_error(ErrorCode::unavailable, "its WAL has forked from that of {}", source.name);
+    const std::string checkpoint_timeline = FTA_TRY(connection->execute_sql(
+        "CHECKPOINT; SELECT timeline_id FROM pg_control_checkpoint()", {}, [&] { return is_order_obsolete(); }));
+    // A higher timeline has every commit of the lower ones.
+    if (history.timeline <= state_.server.position.timeline ||
+        checkpoint_timeline != std::to_string(history.timeline) || !callbacks_.is_witness_needed()) {
+      state_.is_unable_to_catch_up = true;
+      return make_error(ErrorCode::unavailable, "its WAL has forked from that of {}", source.name);
+    }
+    FTA_TRY(rewind_copy(source, *connection));
+    FTA_TRY(finish_copy(source));
+    FTA_TRY(fence_server());
   }
   FTA_TRY(remove_unreached_timelines());
   FTA_TRY(postgresql_.set_upstream(source, {}));
@@ -164,11 +189,7 @@ Status OrderExecutor::follow_primary() {
       FTA_TRY(run_copy_program(postgresql_.make_clone_command(primary)));
       FTA_TRY(take_replication_slot(*connection, postgresql_.get_slot_name()));  // A change of members can drop it.
     }
-    if (!state_.server.is_running && postgresql_.needs_more_wal()) {
-      FTA_TRY(postgresql_.kill_server());
-      FTA_TRY(postgresql_.start_server(&primary));
-      FTA_TRY(open_server());
-    }
+    FTA_TRY(finish_copy(primary));
     FTA_TRY(fence_server());
     // The primary can have been elected again meanwhile, and the election then gives a new order.
     if (is_order_obsolete()) return make_error(ErrorCode::cancelled, "there is a new order");
@@ -201,8 +222,8 @@ Status OrderExecutor::follow_primary() {
 }
 
 // After a failure the member is empty, and is cloned.
-Status OrderExecutor::rewind_copy(const NodeConfig& primary, catalog::Connection& connection) {
-  spdlog::info("rewinding to the timeline of {}", primary.name);
+Status OrderExecutor::rewind_copy(const NodeConfig& source, catalog::Connection& connection) {
+  spdlog::info("rewinding to the timeline of {}", source.name);
   const int64_t timeline = state_.server.position.timeline;
   // pg_rewind takes the timeline of each side from its last checkpoint.
   FTA_TRY(connection.execute_sql("CHECKPOINT", {}, [&] { return is_order_obsolete(); }));
@@ -217,7 +238,8 @@ Status OrderExecutor::rewind_copy(const NodeConfig& primary, catalog::Connection
   const auto later_fork = std::ranges::upper_bound(history.forks, state_.server.position);
   FTA_TRY(abandon_copy(later_fork == history.forks.begin() ? WalPosition() : *std::prev(later_fork)));
   if (checkpoint_timeline != std::to_string(timeline)) return {};
-  FTA_TRY(run_copy_program(postgresql_.make_rewind_command(primary)));
+  FTA_TRY(run_copy_program(postgresql_.make_rewind_command(source)));
+  if (!read_upstream_history(connection, "")) return abandon_copy({});
   // It must be verified again, but keeps most of its own pages, so it remains a witness for the primary.
   return write_copy_origin(postgresql_.get_data_path(), {.origin = record.origin});
 }

@@ -22,6 +22,8 @@ struct ExecutorCallbacks {
   // Whether the copy may be replaced by a clone of `primary`: because it is damaged, or else after `stall_count`
   // stalls.
   std::function<bool(const std::string& primary, int stall_count)> should_replace_copy;
+  // Whether other members differ, and need this copy to decide between them.
+  std::function<bool()> is_witness_needed;
 };
 
 // Must be used by one thread, with which its children end.
@@ -47,7 +49,8 @@ class OrderExecutor {
   Status open_server();
   Status fence_server();
   Status remove_unreached_timelines();
-  Status rewind_copy(const NodeConfig& primary, catalog::Connection& connection);
+  Status rewind_copy(const NodeConfig& source, catalog::Connection& connection);
+  Status finish_copy(const NodeConfig& source);
   Status run_copy_program(const std::vector<std::string>& arguments);
   // No commit that the copy has confirmed is after `confirmed_bound`.
   Status abandon_copy(WalPosition confirmed_bound);

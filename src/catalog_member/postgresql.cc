@@ -177,7 +177,7 @@ std::vector<std::string> Postgresql::make_clone_command(const NodeConfig& source
 
 std::vector<std::string> Postgresql::make_rewind_command(const NodeConfig& source) const {
   return {get_program("pg_rewind"), "--target-pgdata", directory_.get_path(kDataDirectory), "--source-server",
-          make_peer_connection_string(source, kUnconfirmingName) + kPrimaryOnly};
+          make_peer_connection_string(source, kUnconfirmingName)};
 }
 
 Status Postgresql::write_configuration() const {

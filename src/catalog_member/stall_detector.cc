@@ -51,10 +51,14 @@ bool StallDetector::record_sample(const Activity& activity) {
     ++idle_sample_count_;
   }
   if (idle_sample_count_ < sample_limit_ << std::clamp(stall_count_ - 1, 0, kMaxDoublingCount)) return false;
+  record_stall();
+  return true;
+}
+
+void StallDetector::record_stall() {
   ++stall_count_;
   idle_sample_count_ = 0;
   seen_positions_.clear();  // A restart repeats the replay.
-  return true;
 }
 
 }  // namespace fta::catalog_member

@@ -25,6 +25,7 @@ class StallDetector {
   // Returns true after `sample_limit` samples without progress. The limit doubles with each stall from the second on,
   // so that a step without visible progress is eventually given enough time.
   bool record_sample(const Activity& activity);
+  void record_stall();
   // To be called when the member is in its expected state.
   void reset() { *this = StallDetector(sample_limit_); }
   int get_stall_count() const { return stall_count_; }

@@ -87,9 +87,14 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
                                                    .tls_key_file = settings.tls_key_file,
                                                    .allow_plaintext = settings.allow_plaintext},
                                                   [&](http::Exchange& exchange) { return handle_request(exchange); }));
-  return OrderExecutor(members_, postgresql, *runner_,
-                       {std::bind_front(&Supervisor::report_state, this),
-                        std::bind_front(&Supervisor::should_replace_copy, this)})
+  return OrderExecutor(
+             members_, postgresql, *runner_,
+             {std::bind_front(&Supervisor::report_state, this), std::bind_front(&Supervisor::should_replace_copy, this),
+              [this] {
+                return std::ranges::any_of(members_.get_states(), [](const auto& entry) {
+                  return !entry.second.verification.dispute.empty();
+                });
+              }})
       .execute_orders(stop);
 }
 

@@ -62,4 +62,16 @@ Result<std::optional<int64_t>> find_differing_transaction(MemberPair& members) {
   return std::nullopt;
 }
 
+Result<std::optional<size_t>> find_wrong_status(MemberPair& members, int64_t transaction_id) {
+  const auto is_consistent = FTA_TRY(members.query_texts(fmt::format(R"(
+    SELECT (pg_xact_status(id) = 'committed') = (pg_xact_commit_timestamp(id::xid) IS NOT NULL)
+    FROM CAST('{}' AS xid8) id, pg_control_checkpoint()
+    WHERE oldest_commit_ts_xid <> '0' AND age(id::xid) <= age(oldest_commit_ts_xid))",
+                                                                     transaction_id)));
+  for (const size_t index : {0, 1}) {
+    if (is_consistent[index] == "f" && is_consistent[1 - index] == "t") return index;
+  }
+  return std::nullopt;
+}
+
 }  // namespace fta::catalog_member

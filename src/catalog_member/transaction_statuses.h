@@ -9,4 +9,8 @@ namespace fta::catalog_member {
 // Returns the id of a transaction that is committed on one member and aborted on the other, if there is one.
 Result<std::optional<int64_t>> find_differing_transaction(MemberPair& members);
 
+// Returns the index of the member whose status of that transaction contradicts the commit timestamps of both, if they
+// tell.
+Result<std::optional<size_t>> find_wrong_status(MemberPair& members, int64_t transaction_id);
+
 }  // namespace fta::catalog_member

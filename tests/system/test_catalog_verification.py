@@ -243,6 +243,25 @@ def test_damaged_member_with_the_most_wal_supplies_it_but_does_not_lead_after_a_
     assert [count_stale_rows(catalog, name) for name in MEMBERS] == [0, 0, 0]
 
 
+def test_forked_member_is_rewound_to_decide_a_dispute_at_a_cold_start(catalog):
+    forked, *others = catalog.get_roles()
+    damage_page = prepare_stale_page(catalog, others[1])
+    receiver_pids = signal_processes(catalog, others, "walreceiver", signal.SIGSTOP)
+    get_member(catalog, forked).query("INSERT INTO public.probe VALUES (-1)")
+    catalog.kill(forked)
+    for pid in receiver_pids:
+        os.kill(pid, signal.SIGKILL)
+    catalog.check_rows()
+    for name in others:
+        flush_member(catalog, name)
+    catalog.kill_all()
+    damage_page()
+    catalog.start(*MEMBERS)
+    catalog.wait_until_redundant()
+    catalog.check_recovery()
+    assert [count_stale_rows(catalog, name) for name in MEMBERS] == [0, 0, 0]
+
+
 @pytest.mark.parametrize("role_index", [0, 2], ids=["primary", "standby"])
 def test_periodic_pass_finds_damage_under_a_running_member(make_cluster, role_index):
     catalog = start_catalog(make_cluster().directory, catalog_verify_interval_s=10)
