@@ -1,6 +1,7 @@
 """Probes that need an idle cluster, and so follow the final checks of a run. Each leaves the cluster running."""
 
 import json
+import math
 import random
 import shutil
 import time
@@ -10,6 +11,7 @@ from final_checks import list_unsettled_values
 from final_state import list_files, observe_cluster, wait_until_settled
 from history import Record, Violation, generate_content, hash_bytes, wait_until
 from injector import Injector
+from node_state import is_verified_since
 from recording_client import create_json_request, has_status
 from rule_probes import delete_path, find_replicas, put_file, store_file
 from simulated_cluster import SimulatedCluster
@@ -64,6 +66,12 @@ def wait_until_archived(injector: Injector, put: Record) -> Record:
     return entry
 
 
+def wait_for_verified_member(injector: Injector, member: str) -> None:
+    if not wait_until(lambda: is_verified_since(injector.cluster.describe_node(member), -math.inf), STEP_TIMEOUT_S):
+        raise ProbeFailure(Violation("member_not_recovered", f"not verified after {STEP_TIMEOUT_S} s in a closing "
+                                     f"probe: {injector.cluster.describe_node(member)}"))
+
+
 def check_nodes_down(injector: Injector, generator: random.Random) -> Iterator[Violation]:
     """While a catalog member and a buffer node stay down, files are archived and each of the two has an alarm."""
     member, node = injector.choose_node(generator, "catalog"), injector.choose_node(generator, "buffer")
@@ -82,6 +90,31 @@ def check_nodes_down(injector: Injector, generator: random.Random) -> Iterator[V
         wait_until_archived(injector, store_required_file(injector, generator))
     if not wait_until(lambda: has_alarms(False), 2 * STEP_TIMEOUT_S):
         yield Violation("wrong_alarms", f"{2 * STEP_TIMEOUT_S} s after the start of {member} and {node}: {alarms}")
+
+
+def check_switchovers(injector: Injector, generator: random.Random) -> Iterator[Violation]:
+    """`fta cluster switchover` makes each verified member the primary."""
+    cluster, members = injector.cluster, injector.cluster.list_nodes("catalog")
+    for member in generator.sample(members, len(members)):
+        wait_for_verified_member(injector, member)
+        try:
+            cluster.run_launcher(member, "switchover", member)
+        except RuntimeError as error:
+            raise ProbeFailure(Violation("switchover_failed", str(error)))
+        if not (node := cluster.describe_node(member))["is_leader"]:
+            yield Violation("switchover_failed", f"the command has succeeded, but the member does not lead: {node}")
+        store_required_file(injector, generator)
+
+
+def check_second_member_failure(injector: Injector, generator: random.Random) -> list[Violation]:
+    """Of five members, the primary stays down, its successor restarts, and then the next primary stays down too."""
+    with injector.kill_nodes([injector.choose_node(generator, "catalog", 1)]):
+        for _ in range(2):
+            store_required_file(injector, generator)
+            with injector.kill_nodes([member := injector.choose_node(generator, "catalog", 1)]):
+                wait_until_archived(injector, store_required_file(injector, generator))
+            wait_for_verified_member(injector, member)
+    return []
 
 
 def check_restore(injector: Injector, generator: random.Random) -> Iterator[Violation]:

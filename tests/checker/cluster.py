@@ -95,10 +95,26 @@ class Cluster:
     def describe_node(self, node: str) -> Record:
         return self._find_node(json.loads(self.run_launcher(node, "status", "--json")), node)
 
+    def write_fault_point(self, node: str, name: str, action: str) -> pathlib.Path:
+        """Arms the point, and returns the marker file that exists once `node` has reached it."""
+        path = self.get_data_directory(node) / "faults" / name
+        marker = path.with_name(name + ".reached")
+        path.parent.mkdir(exist_ok=True)
+        marker.unlink(missing_ok=True)
+        (temporary_path := path.with_name("new")).write_text(action)
+        temporary_path.rename(path)
+        return marker
+
+    def get_pid(self, node: str) -> int:
+        """Raises if the launcher has stopped `node`: a signal to the id 0 would go to the checker's process group."""
+        if not (pid := self._find_node(self._read_description(node), node)["pid"]):
+            raise ProcessLookupError(f"{node} has no process id")
+        return int(pid)
+
     def is_running(self, node: str) -> bool:
         """Unlike describe_node, this needs no answer from any node."""
-        pid = self._find_node(self._read_description(node), node)["pid"]
         try:
+            pid = self.get_pid(node)
             command_line = pathlib.Path(f"/proc/{pid}/cmdline").read_bytes()
             state = pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
         except (FileNotFoundError, ProcessLookupError):

@@ -16,7 +16,7 @@ import psycopg2
 from damage_checks import check_damage_history
 from fault_schedule import CLIENT_COUNT
 from final_state import record_final_state
-from history import Record, Recorder, load_history, select_operations
+from history import Record, Recorder, load_history, select_operations, wait_until
 from injector import Injector
 from member_damage import DAMAGE_KINDS, ELECTION_TIMEOUT_S, STRUCTURES, MemberDamage, open_member, wait_for_primary
 from recording_client import RecordingClient, Request, has_status
@@ -169,8 +169,9 @@ def record_run(injector: Injector, index: int) -> None:
     with watch_status(client, lambda: describe_members(cluster)):
         injector.workload.run(CLIENT_COUNT, supervise)
     wait_until_recovered(injector)
-    if is_exposed and (reports := list_damage_reports(client)):
-        client.recorder.append("damage_reported", reports=reports)
+    # A report that the cluster's own repair ends does not extend the allowance.
+    if is_exposed and not wait_until(lambda: not list_damage_reports(client), RECLAIM_DEADLINE_S, 2):
+        client.recorder.append("damage_reported", reports=list_damage_reports(client))
         outcome = "allowance to the end"
     else:
         record_final_state(injector.workload, RECOVERY_TIMEOUT_S, cluster.list_buffer_directories())

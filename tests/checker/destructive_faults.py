@@ -12,7 +12,7 @@ from final_checks import LABEL_BYTES
 from history import wait_until
 from injector import Injector
 from member_damage import STRUCTURES, change_byte_under_member, damage_stopped_member
-from node_state import CATALOG_DETAILS
+from node_state import is_catalog_redundant
 from simulated_cluster import LIBRARIES, NODE_HOSTS, SimulatedCluster
 from storage import flip_bit, list_replica_paths, restore_snapshot, take_snapshot
 from tape_truncation import OLD_COPY_SCOPES, restore_copy_after_truncations
@@ -115,7 +115,7 @@ def wait_until_repaired(injector: Injector) -> str | None:
     def are_members_current() -> bool:
         nonlocal evidence
         evidence = details = [cluster.describe_node(node)["detail"] for node in cluster.list_nodes("catalog")]
-        return sorted(details) == CATALOG_DETAILS
+        return is_catalog_redundant(details)
 
     def is_audit_clean() -> bool:
         nonlocal evidence

@@ -15,6 +15,7 @@ from recording_client import Request
 from workload import Workload
 
 REACH_TIMEOUT_S = 3
+LONGER_THAN_LEASE_S = (3.5, 8)
 # After an outage of this length no fault starts: a further restart could release a member that is stuck.
 MAX_OUTAGE_WITH_FAULTS_S = 30
 
@@ -105,14 +106,8 @@ class Injector:
         may_exit = name.startswith("disk.") and self.client.send(
             Request("GET", "/healthz", timeout_s=2, endpoint=self.cluster.get_url(node))
         ).get("error") == "ConnectionRefusedError"
-        path = self.cluster.get_data_directory(node) / "faults" / name
-        marker = path.with_name(name + ".reached")
-        path.parent.mkdir(exist_ok=True)
-        marker.unlink(missing_ok=True)
-        (temporary_path := path.with_name("new")).write_text(action)
-        temporary_path.rename(path)
-        yield marker
-        path.unlink(missing_ok=True)  # A crash disarms its point.
+        yield (marker := self.cluster.write_fault_point(node, name, action))
+        marker.with_name(name).unlink(missing_ok=True)  # A crash disarms its point.
         time.sleep(0.1)  # A thread can have read the action just before the unlink.
         if may_exit and marker.exists():
             self.cluster.change_nodes("kill", [node])

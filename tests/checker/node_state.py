@@ -10,7 +10,7 @@ from typing import Iterable, Iterator
 from cluster import BIN_DIRECTORY, has_member_verification, run_command
 from history import Record, Violation
 
-CATALOG_DETAILS = ["primary", "standby", "standby"]
+MIN_MEMBER_COUNT = 3
 FATAL_LOG_LINE = re.compile(r"^.*((ERROR|WARNING): \w+Sanitizer|: runtime error: |invariant violated).*", re.MULTILINE)
 
 
@@ -21,7 +21,12 @@ def describe_nodes(launcher_directories: Iterable[pathlib.Path]) -> list[Record]
 
 def is_recovered(node: Record) -> bool:
     return bool(node["pid"]) and not node["is_paused"] and (
-        node["role"] != "catalog" or node["detail"] in CATALOG_DETAILS)
+        node["role"] != "catalog" or node["detail"] in ("primary", "standby"))
+
+
+def is_catalog_redundant(details: list[str]) -> bool:
+    """Returns whether the members' `details` show one primary, and otherwise only standbys that have caught up."""
+    return len(details) >= MIN_MEMBER_COUNT and sorted(details) == ["primary"] + ["standby"] * (len(details) - 1)
 
 
 def is_verified_since(member: Record, start_s: float) -> bool:
@@ -36,11 +41,11 @@ def list_fatal_log_lines(launcher_directories: Iterable[pathlib.Path]) -> list[s
 
 
 def check_nodes(summaries: list[Record]) -> Iterator[Violation]:
-    """Requires that every node runs, and that the catalog has one primary and two standbys that have caught up."""
+    """Requires that every node runs, and that the catalog is redundant."""
     nodes = [node for summary in summaries for node in summary["nodes"]]
     members = {node["name"]: node["detail"] for node in nodes if node["role"] == "catalog"}
-    if sorted(members.values()) != CATALOG_DETAILS:
-        yield Violation("member_not_recovered", f"expected {CATALOG_DETAILS}, found {members}")
+    if not is_catalog_redundant(list(members.values())):
+        yield Violation("member_not_recovered", f"expected one primary and its standbys, found {members}")
     for node in nodes:
         if not node["pid"]:
             yield Violation("unexpected_exit", f"{node['name']} is not running at the end")

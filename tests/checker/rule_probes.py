@@ -52,16 +52,16 @@ def find_replicas(directories: list[pathlib.Path], put: Record) -> list[pathlib.
     return [path for directory in directories for path in directory.glob(f"replicas/??/{get_file_id(put['result'])}-*")]
 
 
-def pause_both_standbys(injector: Injector, generator: random.Random) -> None:
-    """R1: with two members paused no commit is replicated, whichever of the three is the primary."""
+def pause_majority(injector: Injector, generator: random.Random) -> None:
+    """R1: with a majority of the members paused nothing commits, whichever member is the primary."""
     client, members = injector.client, injector.cluster.list_nodes("catalog")
     if not (put := store_file(injector, generator)):
         return
     path, primary = put["path"], injector.choose_node(generator, "catalog", 1)
-    standbys = [member for member in members if member != primary]
+    standbys = generator.sample([member for member in members if member != primary], len(members) // 2 + 1)
     with concurrent.futures.ThreadPoolExecutor(16) as pool:
         with injector.reserve_nodes(standbys):
-            injector.record_fault("pause_both_standbys", standbys)
+            injector.record_fault("pause_majority", standbys)
             with injector.pause_nodes(standbys):
                 start_s = time.monotonic()
                 futures = [pool.submit(client.run, "head", Request("HEAD", path, endpoint=endpoint), path=path)
@@ -174,4 +174,4 @@ def list_transient_probes() -> dict[str, Callable[[Injector, random.Random], Non
     variants = [(fail_all_disks_but_one, DISK_ERROR_POINTS), (remove_file_during_read, REMOVAL_KINDS)]
     return {**{f"{function.__name__}:{argument}": functools.partial(function, argument)
                for function, arguments in variants for argument in arguments if has_fault_points()},
-            "pause_both_standbys:catalog": pause_both_standbys}
+            "pause_majority:catalog": pause_majority}

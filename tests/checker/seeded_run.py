@@ -8,7 +8,7 @@ import time
 from typing import Callable, Iterable
 
 from closing_probes import (ProbeFailure, check_delete_under_fast_clock, check_nodes_down, check_pinned_replica,
-                            check_restore, check_stale_writer)
+                            check_restore, check_second_member_failure, check_stale_writer, check_switchovers)
 from cluster import Cluster, has_fault_points
 from fake_clocks import FAKETIME_LIBRARIES
 from fault_schedule import FaultSchedule, run_workload
@@ -21,7 +21,7 @@ from injector import Injector
 from node_state import describe_nodes, is_recovered, list_fatal_log_lines
 from pool_filler import PoolFiller
 from recording_client import RecordingClient, Request, has_status
-from simulated_cluster import SimulatedCluster
+from simulated_cluster import WOKEN_ROLES, SimulatedCluster
 from standalone import are_all_nodes_alive, count_outcomes
 from storage import measure_payload_bytes, summarize_storage
 from tape_truncation import count_truncations, sample_truncations
@@ -109,6 +109,8 @@ def run_closing_probes(cluster: SimulatedCluster, injector: Injector, has_full_p
         "delete_under_fast_clock": (lambda *_: check_delete_under_fast_clock(cluster, injector, RECLAIM_DEADLINE_S))
         if cluster.has_fake_clocks else None,
         "pin_under_pressure": None if has_full_pools else check_pinned_replica,
+        "switchover_to_each_member": check_switchovers,
+        "second_member_failure": check_second_member_failure if len(cluster.list_nodes("catalog")) == 5 else None,
         "nodes_stay_down": check_nodes_down, "restore_from_backup": check_restore,
         "unissued_file_id": check_unissued_file_id, "older_catalog": check_older_catalog}
     for name, probe in probes.items():
@@ -129,13 +131,17 @@ def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_fa
              is_isolated: bool) -> Record:
     """Leaves history.jsonl, storage.json and the stopped cluster in `directory`.
 
-    Every third seed has clock jumps, and every fourth fills the tape pools.
+    Every third seed has clock jumps, and every fourth fills the tape pools. Of each five seeds, two have five members
+    and two drop all wake-ups; one does both.
     """
-    has_full_pools = seed % 4 == 0
+    has_full_pools, drops_wake_ups = seed % 4 == 0, has_faults and has_fault_points() and seed % 5 in (2, 3)
     cluster = SimulatedCluster(directory, is_isolated, has_fake_clocks=bool(FAKETIME_LIBRARIES) and seed % 3 == 0,
-                               tape_count=TAPES_PER_FULL_LIBRARY if has_full_pools else TAPES_PER_LIBRARY)
+                               tape_count=TAPES_PER_FULL_LIBRARY if has_full_pools else TAPES_PER_LIBRARY,
+                               member_count=5 if seed % 5 in (3, 4) else 3)
     try:
         cluster.start()
+        if drops_wake_ups:
+            cluster.drop_wake_ups(cluster.list_nodes())
         client = RecordingClient(cluster.list_endpoints(), cluster.read_token(), Recorder(directory / "history.jsonl"))
         injector = Injector(cluster, Workload(client, seed, cluster.get_library_directories()))
         injector.workload.other_clients += [lambda: sample_disk_usage(injector), lambda: sample_truncations(injector)]
@@ -144,6 +150,8 @@ def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_fa
         with watch_status(client, lambda: describe_members(cluster)):
             run_workload(injector, schedule, has_faults, lambda: take_catalog_snapshot(injector))
         result = finish_run(injector, RECOVERY_TIMEOUT_S, RECLAIM_DEADLINE_S)
+        if drops_wake_ups and cluster.list_roles_with_dropped_wake_ups() == WOKEN_ROLES:
+            result["faults"]["all_wake_ups_dropped"] = 1
         if has_faults:
             run_closing_probes(cluster, injector, has_full_pools, result)
         return result

@@ -6,11 +6,11 @@ import time
 from typing import Callable
 
 from cluster import Cluster, has_fault_points
-from injector import Injector
-from simulated_cluster import HOSTS, LIBRARIES, NODE_HOSTS, SimulatedCluster
+from injector import LONGER_THAN_LEASE_S, Injector
+from member_faults import SERVICE_PORTS, block_service, kill_supervisor, pause_supervisor, request_switchover
+from simulated_cluster import LIBRARIES, NODE_HOSTS, SimulatedCluster
 
 ROLES = ["buffer", "tape", "scheduler", "catalog"]
-LONGER_THAN_LEASE_S = (3.5, 8)
 STALE_MOUNT_S = 10  # Exceeds the lease and the 4 s for which its cartridges then stay unmounted.
 STEP_POINTS = {
     "buffer": """write.before_begin write.after_begin write.before_replica_sync write.after_replica_sync
@@ -39,11 +39,12 @@ ERROR_POINTS = {
 
 
 def choose_nodes(injector: Injector, generator: random.Random, scope: str) -> list[str]:
-    """`scope` is a role, "catalog_pair", "machine" or "cluster"."""
+    """`scope` is a role, "catalog_pair", "catalog_majority", "machine" or "cluster"."""
     if scope in ROLES:
         return [injector.choose_node(generator, scope)]
-    if scope == "catalog_pair":
-        return generator.sample(injector.cluster.list_nodes("catalog"), 2)
+    if scope in ("catalog_pair", "catalog_majority"):
+        members = injector.cluster.list_nodes("catalog")
+        return generator.sample(members, 2 if scope == "catalog_pair" else len(members) // 2 + 1)
     return generator.choice(injector.cluster.list_machines()) if scope == "machine" else injector.cluster.list_nodes()
 
 
@@ -81,12 +82,12 @@ def slow_down_node(injector: Injector, generator: random.Random) -> None:
 
 
 def partition_hosts(cluster: SimulatedCluster, scope: str, injector: Injector, generator: random.Random) -> None:
-    """Clients still reach every host. The scope "catalog_members" separates one member from one or both others."""
+    """Clients still reach every host. The scope "catalog_members" separates one member from some or all others."""
     side = sorted({NODE_HOSTS[node] for node in choose_nodes(injector, generator, scope.removesuffix("_members"))})
-    others = [host for host in (cluster.list_nodes("catalog") if scope == "catalog_members" else HOSTS)
+    others = [host for host in (cluster.list_nodes("catalog") if scope == "catalog_members" else cluster.hosts)
               if host not in side]
     if scope == "catalog_members":
-        others = generator.sample(others, generator.randint(1, 2))
+        others = generator.sample(others, generator.randint(1, len(others)))
     directions = generator.sample([(side, others), (others, side)], generator.randint(1, 2))
     fault_id = injector.record_fault(f"partition_{scope}{'_one_way' * (len(directions) == 1)}", side,
                                      directions=directions)
@@ -152,8 +153,9 @@ Fault = Callable[[Injector, random.Random], None]
 
 def list_transient_faults(cluster: Cluster) -> dict[str, Fault]:
     """Returns the faults that `cluster` supports, by a name that contains their function and scope."""
+    member_groups = ["catalog_pair"] + ["catalog_majority"] * (len(cluster.list_nodes("catalog")) > 3)
     variants: dict[str, tuple[Callable[[str, Injector, random.Random], None], list[str]]] = {
-        "kill_nodes": (kill_nodes, [*ROLES, "catalog_pair", "machine", "cluster"]),
+        "kill_nodes": (kill_nodes, [*ROLES, *member_groups, "machine", "cluster"]),
         "kill_members_in_turn": (kill_members_in_turn, ["catalog"]), "pause_nodes": (pause_nodes, [*ROLES, "machine"])}
     if has_fault_points():
         variants |= {"crash_at_point": (crash_at_point, [*STEP_POINTS, "buffer", "tape"]),
@@ -161,9 +163,12 @@ def list_transient_faults(cluster: Cluster) -> dict[str, Fault]:
                      "stall_at_point": (stall_at_point, ["mount.before_load", "mount.before_load"]),
                      "fail_at_point": (fail_at_point, [*ERROR_POINTS, "lost_commit_reply", "lost_commit_reply"])}
     if isinstance(cluster, SimulatedCluster) and cluster.is_isolated:
-        variants["partition"] = (functools.partial(partition_hosts, cluster), [*ROLES, "machine", "catalog_members"])
+        variants["partition"] = (functools.partial(partition_hosts, cluster),
+                                 [*ROLES, "machine", "catalog_members", "catalog_pair"])
+        variants["partition_service"] = (functools.partial(block_service, cluster), list(SERVICE_PORTS))
     if isinstance(cluster, SimulatedCluster) and cluster.has_fake_clocks:
         variants["jump_clock"] = (functools.partial(jump_clock, cluster), [*ROLES, "machine"])
-    return {"slow_down_node": slow_down_node, **{
-        f"{name}:{argument}:{index}": functools.partial(function, argument)
-        for name, (function, arguments) in variants.items() for index, argument in enumerate(arguments)}}
+    return {"slow_down_node": slow_down_node, "kill_supervisor:catalog": kill_supervisor,
+            "pause_supervisor:catalog": pause_supervisor, "request_switchover:catalog": request_switchover,
+            **{f"{name}:{argument}:{index}": functools.partial(function, argument)
+               for name, (function, arguments) in variants.items() for index, argument in enumerate(arguments)}}
