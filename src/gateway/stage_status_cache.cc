@@ -16,6 +16,7 @@ constexpr size_t kMaxRequestBytes = 16 << 20;
 constexpr size_t kMaxCacheBytes = 64 << 20;
 constexpr size_t kEntryOverheadBytes = 1024;
 constexpr double kLoadWaitTimeoutS = 10;
+constexpr double kReloadIntervalS = 600;  // Bounds how long a change that a damaged page has hidden stays unseen.
 
 std::string format_stage_file(const catalog::StageFile& file, int64_t started_at_s) {
   json::object object{{"path", decode_spelling(file.path)},
@@ -43,6 +44,7 @@ size_t get_memory_bytes(const StageStatus& status) {
 // The version is that of the first page. A change that a later page already shows is applied again, with no effect.
 Result<StatusPointer> load_status(catalog::Catalog& catalog, const std::string& request_id, const std::string& user) {
   auto status = std::make_shared<StageStatus>();
+  status->loaded_at_s = get_monotonic_s();
   do {
     const catalog::StagePage page =
         FTA_TRY(catalog.call(catalog::GetStageRequest{request_id, user, status->next_cursor}));
@@ -121,7 +123,7 @@ Result<StatusPointer> StageStatusCache::fetch_status(catalog::Catalog& catalog, 
 Result<StatusPointer> StageStatusCache::refresh_status(catalog::Catalog& catalog, const std::string& request_id,
                                                        const std::string& user) {
   StatusPointer status = find_status(request_id);
-  if (!status) return status;
+  if (!status || get_monotonic_s() > status->loaded_at_s + kReloadIntervalS) return nullptr;
   const auto changes = FTA_TRY(catalog.call(catalog::GetStageChanges{request_id, user, status->version}));
   if (changes.needs_reload) return nullptr;
   if (!changes.files.empty()) {

@@ -46,6 +46,7 @@ class StageBlock {
 };
 
 struct StageStatus {
+  double loaded_at_s = 0;  // Monotonic.
   std::string version;
   int64_t created_at_s = 0;
   std::vector<std::shared_ptr<const StageBlock>> blocks;

@@ -65,7 +65,7 @@ def test_upload_below_the_destination_of_a_move_gets_the_moved_class(catalog):
 
 
 @pytest.mark.parametrize("directory", ["/", "/a"])
-@pytest.mark.parametrize("path_count", [1, 300])
+@pytest.mark.parametrize("path_count", [1, 600])
 def test_bulk_delete_that_waited_for_a_protection_keeps_the_file(catalog, directory, path_count):
     catalog.put("/a/0")
     _, outcome = run_overlapping(catalog, build_protection(directory),

@@ -88,24 +88,9 @@ CREATE FUNCTION try_exclude_long_deletes() RETURNS boolean LANGUAGE sql
 RETURN pg_try_advisory_xact_lock_shared(get_long_delete_lock_class(), 0)
        AND pg_try_advisory_xact_lock_shared(get_long_delete_lock_class(), 1);
 
-CREATE FUNCTION lock_listed_paths(paths text[]) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  max_short_path_count CONSTANT int := 1000;
-  max_lock_count CONSTANT int := 256;
-  -- A listed path that is a directory must remain one.
-  locked_paths text[] := ARRAY(SELECT unnest(paths[:max_lock_count + 1]) || '/');
-BEGIN
-  IF cardinality(paths) > max_short_path_count THEN PERFORM lock_long_delete_slot(); END IF;
-  IF greatest(cardinality(paths), (SELECT count(DISTINCT key) FROM select_ancestor_keys(locked_paths))) > max_lock_count
-  THEN
-    PERFORM lock_all_directories();
-  ELSE
-    PERFORM lock_paths(locked_paths);
-  END IF;
-END $$;
-
 CREATE FUNCTION delete_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
+  max_short_path_count CONSTANT int := 1000;
   paths text[] := to_text_array(request->'paths');
   fingerprint text := 'delete_files ' || md5(paths::text);
   outcome jsonb := find_outcome(request, fingerprint);
@@ -120,7 +105,8 @@ BEGIN
   directories := ARRAY(
     SELECT (get_parent_path(path), array_agg(DISTINCT get_base_name(path) COLLATE "C"), NULL, NULL)::listed_directory
     FROM unnest(paths) path GROUP BY get_parent_path(path) ORDER BY get_parent_path(path));
-  PERFORM lock_listed_paths(paths);
+  IF cardinality(paths) > max_short_path_count THEN PERFORM lock_long_delete_slot(); END IF;
+  PERFORM lock_paths(ARRAY(SELECT unnest(paths) || '/'));  -- A listed directory must remain one.
   -- A list without files, such as a repeated one, needs only one snapshot and no placeholders.
   IF is_file_id((resolve_path(coalesce(paths[1], '/'))).entry_id)
      OR EXISTS (SELECT FROM unnest(resolve_paths(paths)) id WHERE is_file_id(id)) THEN

@@ -12,7 +12,8 @@ BEGIN
 END $$;
 
 -- Takes the locks that deleting or moving `path` needs, and then resolves it. A file's name is locked too.
-CREATE FUNCTION lock_and_resolve(path text, destination_path text DEFAULT NULL) RETURNS resolution LANGUAGE plpgsql AS $$
+CREATE FUNCTION lock_and_resolve(path text, destination_path text DEFAULT NULL) RETURNS resolution
+LANGUAGE plpgsql AS $$
 DECLARE
   is_exclusive boolean := coalesce(NOT is_file_id((resolve_path(path)).entry_id), false);
   target resolution;
@@ -32,7 +33,8 @@ END $$;
 CREATE FUNCTION check_removal(path text, target resolution) RETURNS jsonb LANGUAGE sql STABLE
 RETURN CASE WHEN target.entry_id IS NULL THEN fail_not_found(path)
             WHEN target.entry_id = 1 THEN make_error('invalid_argument', 'the root directory cannot be moved or deleted')
-            WHEN target.is_protected OR (NOT is_file_id(target.entry_id) AND contains_protected_directory(target.entry_id))
+            WHEN target.is_protected
+                 OR (NOT is_file_id(target.entry_id) AND contains_protected_directory(target.entry_id))
             THEN make_protected_error(path) END;
 
 CREATE FUNCTION check_delete(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$

@@ -65,7 +65,8 @@ END $$;
 -- Precondition: the files are locked. Explains the unrecorded replicas of existing files, which an old disk, a crash
 -- before a publish or a damaged page leaves. One whose file could be evicted gets the order to unlink it, and its id is
 -- returned. Any other may be the last copy, and is recorded (R7, R10).
-CREATE FUNCTION resolve_unrecorded_replicas(unrecorded_replicas listed_replica[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
+CREATE FUNCTION resolve_unrecorded_replicas(unrecorded_replicas listed_replica[]) RETURNS bigint[]
+LANGUAGE plpgsql AS $$
 DECLARE ids record;
 BEGIN
   IF cardinality(unrecorded_replicas) = 0 THEN RETURN '{}'; END IF;
@@ -216,6 +217,7 @@ BEGIN
     SELECT replica_id, file_id, node_id FROM replicas
     WHERE file_id = listed.file_id AND node_id <> listed.node_id AND replica_id + 0 > listed.replica_id OFFSET 0) other;
   RETURN ARRAY(
-    SELECT CASE WHEN node IS NULL THEN make_fenced_error('incarnation') ELSE get_replica_states(request, ordered_ids) END
+    SELECT CASE WHEN node IS NULL THEN make_fenced_error('incarnation')
+                ELSE get_replica_states(request, ordered_ids) END
     FROM ROWS FROM (jsonb_array_elements(requests), unnest(node_ids)) calls (request, node));
 END $$;

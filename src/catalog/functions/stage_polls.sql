@@ -56,7 +56,8 @@ BEGIN
   END IF;
   RETURN json_build_object('version', pg_current_snapshot(), 'files', ARRAY(
     SELECT description FROM select_stage_changes(id, version), unnest(path_keys) key,
-           LATERAL (SELECT description FROM described_stage_files WHERE request_id = id AND path_key = key OFFSET 0) file));
+           LATERAL (SELECT description FROM described_stage_files
+                    WHERE request_id = id AND path_key = key OFFSET 0) file));
 END $$;
 
 CREATE FUNCTION get_stage_changes_batch(requests jsonb) RETURNS json[] LANGUAGE plpgsql STABLE AS $$

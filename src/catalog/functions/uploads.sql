@@ -144,7 +144,8 @@ BEGIN
   -- The repair of a node that expired before an upload began has not seen its replicas.
   SELECT array_agg(file_id) INTO file_ids FROM recorded
   WHERE node_id = ANY (ARRAY(SELECT node_id FROM nodes
-                             WHERE node_id = ANY (ARRAY(SELECT node_id FROM recorded)) AND NOT (is_alive AND is_ready)));
+                             WHERE node_id = ANY (ARRAY(SELECT node_id FROM recorded))
+                                   AND NOT (is_alive AND is_ready)));
   IF file_ids IS NOT NULL THEN PERFORM notify_replicas(file_ids); END IF;
 END $$;
 
