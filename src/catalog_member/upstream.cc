@@ -16,7 +16,8 @@ Result<UpstreamHistory> read_upstream_history(catalog::Connection& connection, c
   const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(kQueryTimeoutS);
   const std::string upstream_id = FTA_TRY(connection.execute_sql("IDENTIFY_SYSTEM", {}, is_overdue));
   if (!system_id.empty() && upstream_id != system_id) {
-    return make_error(ErrorCode::halted, "this copy has the system identifier {}, and the catalog has {}", system_id, upstream_id);
+    return make_error(ErrorCode::halted, "this copy has the system identifier {}, and the catalog has {}", system_id,
+                      upstream_id);
   }
   UpstreamHistory history{std::stoll(FTA_TRY(connection.execute_sql("IDENTIFY_SYSTEM", {}, is_overdue, 1)))};
   if (history.timeline > 1) {

@@ -17,8 +17,8 @@ struct UpstreamHistory {
 // Fails if `system_id` is not empty and not the upstream's (R7).
 Result<UpstreamHistory> read_upstream_history(catalog::Connection& connection, const std::string& system_id);
 
-// Creates the slot, or ends the connection that has it. A slot keeps WAL for its member. It also admits one connection at
-// a time, and PostgreSQL would count two connections of one standby as two confirmations.
+// Creates the slot, or ends the connection that has it. A slot keeps WAL for its member. It also admits one connection
+// at a time, and PostgreSQL would count two connections of one standby as two confirmations.
 Status take_replication_slot(catalog::Connection& connection, const std::string& slot_name);
 
 }  // namespace fta::catalog_member
