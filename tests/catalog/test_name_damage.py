@@ -185,6 +185,7 @@ def test_stale_page_does_not_lift_a_protection(catalog, pages):
     assert list_stored_ids(catalog) == {file_id}
     (path,) = repair_names(catalog).values()
     assert catalog.look_up(path)["is_protected"]
+    assert catalog.call("check_delete", path="/lost+found").get("error_code") == "protected_directory"
     assert catalog.look_up(path + "/file")["file_id"] == file_id
 
 

@@ -88,6 +88,7 @@ BEGIN
     IF entry.is_directory THEN PERFORM extend_ancestors(entry.entry_id); END IF;
   END LOOP;
   DELETE FROM name_disputes;
+  PERFORM record_protected_ancestors(entry_id) FROM entries WHERE is_protected;
   -- A file that had no path has lost its jobs.
   PERFORM reconcile_files(ARRAY(SELECT file_id FROM files WHERE NOT is_archived UNION
                                 SELECT file_id FROM stage_files WHERE file_id IS NOT NULL AND state = 'submitted'));
