@@ -51,6 +51,11 @@ Result<std::string> convert_ecdsa_signature(std::string_view numbers) {
   return der;
 }
 
+PublicKey make_public_key(const std::string& algorithm, EVP_PKEY* key) {
+  EVP_PKEY_up_ref(key);
+  return {algorithm, format_pem(key, false), {key, EVP_PKEY_free}};
+}
+
 }  // namespace
 
 std::string generate_private_key() {
@@ -70,7 +75,7 @@ Result<PublicKey> derive_public_key(const std::string& private_key) {
     return make_error(ErrorCode::invalid_argument,
                       "the signing key is not an unencrypted P-256 private key in PEM format");
   }
-  return PublicKey{"ES256", format_pem(key.get(), false)};
+  return make_public_key("ES256", key.get());
 }
 
 Result<PublicKey> convert_json_web_key(const JsonWebKey& key) {
@@ -102,7 +107,7 @@ Result<PublicKey> convert_json_web_key(const JsonWebKey& key) {
   if (!is_imported || (is_rsa && EVP_PKEY_get_bits(public_key.get()) < kMinRsaBits)) {
     return make_error(ErrorCode::invalid_argument, "key '{}' is invalid, or RSA below {} bits", key.kid, kMinRsaBits);
   }
-  return PublicKey{algorithm, format_pem(public_key.get(), false)};
+  return make_public_key(algorithm, public_key.get());
 }
 
 Result<std::string> sign_jwt(const json::value& claims, const std::string& private_key, const std::string& key_id,
@@ -125,11 +130,9 @@ bool has_valid_signature(const std::string& token, const PublicKey& key) {
   Result<std::string> signature = decode_base64url(token.substr(signed_size + 1));
   if (signature && key.algorithm == "ES256") signature = convert_ecdsa_signature(*signature);
   if (signed_size == token.npos || !signature) return false;
-  const auto input = take_ownership(BIO_new_mem_buf(key.pem.c_str(), -1), BIO_free);
-  const auto public_key = take_ownership(PEM_read_bio_PUBKEY(input.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
   const auto context = take_ownership(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   const bool is_valid =
-      public_key && EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, public_key.get()) == 1 &&
+      EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, key.parsed.get()) == 1 &&
       EVP_DigestVerify(context.get(), get_bytes(*signature), signature->size(), get_bytes(token), signed_size) == 1;
   ERR_clear_error();  // A later TLS call on this thread would report these errors as its own.
   return is_valid;

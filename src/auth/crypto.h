@@ -1,6 +1,9 @@
-// Keys and signatures, through OpenSSL and libjwt. Keys are PEM text. Internal to this module.
+// Keys and signatures, through OpenSSL and libjwt. Keys are PEM text.
 #pragma once
 
+#include <openssl/types.h>
+
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -11,6 +14,7 @@ namespace fta::auth {
 struct PublicKey {
   std::string algorithm;  // ES256 or RS256.
   std::string pem;
+  std::shared_ptr<EVP_PKEY> parsed;  // Parsing `pem` takes several times as long as a verification.
 };
 
 // The members of a JSON Web Key (RFC 7517) that verification needs.

@@ -223,6 +223,12 @@ bool LocalReplicas::count_read(const ReadRequest& request) {
 void LocalReplicas::add_suspect(const catalog::ReplicaRecord& replica) {
   const std::lock_guard lock(mutex_);
   if (suspects_.size() < kMaxSuspectCount) suspects_.emplace(replica.replica_id, replica);
+  fault_recorded_.notify_all();
+}
+
+void LocalReplicas::wait_for_fault(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  fault_recorded_.wait(lock, stop, [&] { return !suspects_.empty() || !disk_status_; });
 }
 
 std::optional<catalog::ReplicaRecord> LocalReplicas::take_suspect() {
@@ -241,6 +247,7 @@ Status LocalReplicas::record_disk_status(Status status) {
   if (status.error().code != ErrorCode::buffer_full) status.error().code = ErrorCode::io_error;
   const std::lock_guard lock(mutex_);
   if (disk_status_) spdlog::error("refusing new replicas: {}", status.error().message);
+  fault_recorded_.notify_all();
   return disk_status_ = status;
 }
 

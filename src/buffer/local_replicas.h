@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <map>
 
 #include "buffer/poll_trigger.h"
@@ -53,6 +54,9 @@ class LocalReplicas {
   // The error of a failed write refuses new reservations until probe_disk succeeds.
   Status get_disk_status() const;
   void probe_disk();
+
+  // Returns once there is a suspect or the disk has failed, or after a stop request.
+  void wait_for_fault(const std::stop_token& stop);
   // Adds one test write to `syncs`. Returns false if it fails.
   bool sync_test_write();
 
@@ -77,6 +81,7 @@ class LocalReplicas {
   const double catalog_wait_s_;
   const Publisher publisher_;
   mutable std::mutex mutex_;
+  std::condition_variable_any fault_recorded_;
   Status disk_status_;
   std::map<ReplicaId, catalog::ReplicaRecord> suspects_;
   std::array<std::pair<ReplicaId, int64_t>, 1021> recent_reads_{};  // Bytes requested, by a hash of the id.

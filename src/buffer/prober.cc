@@ -33,6 +33,7 @@ Prober::StreamWatch::StreamWatch(Prober& prober, const std::string& url, Abandon
   const std::lock_guard lock(prober_.mutex_);
   peer_ = &prober_.peers_[url];
   peer_->watches.insert(this);
+  prober_.peer_added_.notify_one();
 }
 
 Prober::StreamWatch::~StreamWatch() {
@@ -45,7 +46,15 @@ bool Prober::StreamWatch::is_blocked() const { return blocked_since_s_ < get_mon
 Prober::Prober(const http::Client& client, ProberOptions options)
     : client_(client),
       options_(std::move(options)),
-      thread_(run_periodically(kTickIntervalS, [this](const std::stop_token&) { start_due_probes(); })) {}
+      thread_(run_periodically(kTickIntervalS, [this](const std::stop_token& stop) {
+        wait_for_peers(stop);
+        start_due_probes();
+      })) {}
+
+void Prober::wait_for_peers(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  peer_added_.wait(lock, stop, [&] { return options_.list_observed_nodes || !peers_.empty(); });
+}
 
 bool Prober::is_unreachable(const std::string& url) const {
   const auto found = peers_.find(url);
@@ -70,6 +79,7 @@ void Prober::set_unreachable(const std::string& url, Peer& peer, const Error& er
 void Prober::mark_unreachable(const std::string& url, const Error& error) {
   const std::lock_guard lock(mutex_);
   set_unreachable(url, peers_[url], error);
+  peer_added_.notify_one();
 }
 
 std::vector<NodeMeasures> Prober::list_reference_measures() const {

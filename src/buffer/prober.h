@@ -110,6 +110,7 @@ class Prober {
     std::optional<NodeMeasures> measures;  // Empty unless the last probe was answered.
   };
 
+  void wait_for_peers(const std::stop_token& stop);
   void start_due_probes();
   void send_probe(const std::string& url, const ProbeRequest& request, double timeout_s);
   void test_transfers(const std::string& url, TransferTest test);
@@ -127,6 +128,7 @@ class Prober {
   std::stop_source shutdown_;
   mutable std::mutex mutex_;
   mutable std::condition_variable probed_;
+  std::condition_variable_any peer_added_;
   std::map<std::string, Peer> peers_;  // By URL.
   double observed_nodes_at_s_ = 0;
   TaskPool tasks_{kMaxConcurrentProbeCount};

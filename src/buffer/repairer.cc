@@ -25,7 +25,10 @@ Repairer::Repairer(node::NodeContext& context, LocalReplicas& local, ReplicaClie
     threads_.emplace_back(std::bind_front(&Repairer::serve_copy_requests, this));
   }
   threads_.push_back(run_periodically(0.1, std::bind_front(&Repairer::check_suspects, this)));
-  threads_.push_back(run_periodically(0.1, [this](const std::stop_token&) { local_.probe_disk(); }));
+  threads_.push_back(run_periodically(0.1, [this](const std::stop_token& stop) {
+    local_.wait_for_fault(stop);
+    local_.probe_disk();
+  }));
   threads_.push_back(run_periodically(0, std::bind_front(&Repairer::scrub_replicas, this)));
   threads_.push_back(run_periodically(5, [this](const std::stop_token&) { trim_quarantine(); }));
 }
@@ -70,6 +73,7 @@ Status Repairer::copy_replica(ReplicaId replica_id) {
 }
 
 void Repairer::check_suspects(const std::stop_token& stop) {
+  local_.wait_for_fault(stop);
   std::vector<ReplicaRecord> undecided;
   while (const std::optional<ReplicaRecord> replica = local_.take_suspect()) {
     if (const Status status = check_suspect(*replica, stop); !status) {

@@ -21,7 +21,8 @@ constexpr size_t kCallsPerExtraBatch = 32;
 constexpr int kFunctionLimit = 4;
 
 // The unbatched calls of one user and lane that run at once. A user is sole if no other has called for kActiveS.
-constexpr int kContendedUserLimit = 2;
+constexpr int kContendedBulkLimit = 2;
+constexpr int kContendedUserLimit = 4;
 constexpr int kSoleUserLimit = 8;
 constexpr int kClusterUserLimit = 4;
 constexpr double kActiveS = 1;
@@ -60,7 +61,7 @@ size_t to_index(WorkClass work_class) { return static_cast<size_t>(work_class); 
 }  // namespace
 
 AdmissionQueue::AdmissionQueue(int core_count)
-    : sole_bulk_limit_(std::clamp(core_count * 3 / 4, kContendedUserLimit, kSoleUserLimit)) {}
+    : sole_bulk_limit_(std::clamp(core_count * 3 / 4, kContendedBulkLimit, kSoleUserLimit)) {}
 
 Status AdmissionQueue::push_call(Call& call) {
   User& user = users_[call.user];
@@ -115,8 +116,10 @@ bool AdmissionQueue::can_start_user(const QueueKey& key, User& user, double now_
   if (is_batched(key.lane) || key.work_class != WorkClass::shared) return true;
   if (&user == cluster_user_) return user.running_counts[key.lane] < kClusterUserLimit;
   const User* other = latest_users_[latest_users_[0] == &user ? 1 : 0];
-  if (other && now_s < other->active_at_s + kActiveS) return user.running_counts[key.lane] < kContendedUserLimit;
-  return user.running_counts[key.lane] < (key.lane == Lane::bulk ? sole_bulk_limit_ : kSoleUserLimit);
+  const bool is_sole = !other || now_s >= other->active_at_s + kActiveS;
+  const int running_count = user.running_counts[key.lane];
+  if (key.lane == Lane::bulk) return running_count < (is_sole ? sole_bulk_limit_ : kContendedBulkLimit);
+  return running_count < (is_sole ? kSoleUserLimit : kContendedUserLimit);
 }
 
 std::optional<Batch> AdmissionQueue::pop_batch(double now_s) {

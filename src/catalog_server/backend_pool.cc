@@ -15,7 +15,6 @@ constexpr const char* kWarmUpSql = R"(
 DO $$
 DECLARE table_name regclass;
 BEGIN
-  PERFORM FROM public.schema_version;
   FOR table_name IN SELECT oid FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind = 'r'
                     AND has_table_privilege(oid, 'SELECT') LOOP
     SET LOCAL lock_timeout = '10ms';
@@ -86,12 +85,16 @@ Result<catalog::Connection*> BackendPool::get_connection(Backend& backend) {
   return backend.connection.get();
 }
 
-// The empty statement finds a connection that PostgreSQL has closed. The warm-up fails until the schema exists.
 void BackendPool::warm_backend(Backend& backend) {
   if (!get_connection(backend)) return;
   const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(kConnectTimeoutS);
   const auto should_abandon = [&] { return is_stopping_ || is_overdue(); };
-  backend.is_warm = backend.connection->execute_sql(backend.is_warm ? "" : kWarmUpSql, {}, should_abandon).has_value();
+  const auto execute_sql = [&](const char* sql) { return backend.connection->execute_sql(sql, {}, should_abandon); };
+  if (backend.is_warm) {
+    std::ignore = execute_sql("");  // Finds a connection that PostgreSQL has closed.
+  } else {
+    backend.is_warm = execute_sql("SELECT to_regclass('public.files') IS NOT NULL") == "t" && execute_sql(kWarmUpSql);
+  }
 }
 
 }  // namespace fta::catalog_server

@@ -12,6 +12,7 @@ namespace {
 using catalog::MountKind;
 
 constexpr double kIdlePollIntervalS = 0.1;
+constexpr double kEmptyPollIntervalS = 1;  // No other drive can be waiting for the cartridge of an empty one.
 constexpr double kEndMountTimeoutS = 5;
 constexpr double kRetryDelayS = 1;
 constexpr double kOperatorRetryDelayS = 600;  // For a cartridge that stays unusable until an operator acts.
@@ -116,8 +117,9 @@ void DriveWorker::run_assignments(const std::stop_token& shutdown) {
 }
 
 std::optional<DriveWorker::Assignment> DriveWorker::wait_for_assignment(const std::stop_token& shutdown) {
+  const double timeout_s = drive_->get_status().loaded_tape_id ? kIdlePollIntervalS : kEmptyPollIntervalS;
   std::unique_lock lock(mutex_);
-  order_received_.wait_for(lock, shutdown, Seconds(kIdlePollIntervalS), [&] { return is_assignment_pending_; });
+  order_received_.wait_for(lock, shutdown, Seconds(timeout_s), [&] { return is_assignment_pending_; });
   return std::exchange(is_assignment_pending_, false) ? std::optional(assignment_) : std::nullopt;
 }
 
