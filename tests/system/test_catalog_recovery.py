@@ -344,12 +344,12 @@ def test_catalog_from_an_older_backup_halts_the_nodes_and_destroys_nothing(clust
 
 
 def test_requests_survive_the_replacement_of_the_functions(cluster):
-    """As in an upgrade, where each starting program installs its own."""
+    """As in an upgrade, where each new primary installs its own."""
     def replace_functions():
         for _ in range(8):
             cluster.query_catalog("UPDATE public.schema_version SET functions_crc32c = 0")
-            cluster.kill("scheduler-1")
-            cluster.up()
+            Catalog(cluster.directory).make_primary(MEMBERS[MEMBERS.index(cluster.wait_for_leader("catalog")) - 1])
+            wait_until(lambda: cluster.query_catalog("SELECT 1 FROM public.schema_version WHERE functions_crc32c <> 0"))
 
     def read_until_done():
         while not replacement.done():

@@ -10,6 +10,7 @@ import pytest
 
 import harness
 from harness import wait_until
+from page_damage import load_member
 
 BACKEND_COUNT = 20
 
@@ -52,6 +53,25 @@ def test_promoted_standby_serves_from_the_backends_that_it_had(cluster):
     cluster.write_file("/file", b"content")
     successor = cluster.wait_for_leader("catalog", primary)
     assert list_backend_pids(cluster, successor) == pids[successor]
+
+
+def test_term_ends_where_the_history_left_its_timeline(cluster):
+    cluster.kill(cluster.wait_for_leader("catalog"))
+    cluster.write_file("/file", b"content")
+    assert cluster.query_catalog("SELECT max(end_lsn) <= pg_last_wal_replay_lsn() FROM terms") == [(True,)]
+
+
+def test_bulk_writes_are_throttled_while_the_standbys_have_not_replayed(cluster):
+    primary = cluster.wait_for_leader("catalog")
+    for name in set(cluster.get_node_names("catalog")) - {primary}:
+        load_member(cluster.directory, name).query("SELECT pg_wal_replay_pause()")
+    cluster.query_catalog("SELECT pg_logical_emit_message(true, 'test', repeat('x', 10000000))")
+    start_s = time.monotonic()
+    request_count = 0
+    while (elapsed_s := time.monotonic() - start_s) < 4:
+        assert cluster.post_paths("/api/v1/delete", ["/absent"]).ok
+        request_count += elapsed_s > 2
+    assert 1 <= request_count <= 9
 
 
 @pytest.mark.settings(catalog_members=1, buffer_nodes=12)
