@@ -105,7 +105,7 @@ async def poll_request(client: Client, request_id: str) -> None:
 
 
 async def change_directory(session: Session) -> None:
-    path = f"/directories/{uuid.uuid4().hex}"
+    path = f"/directory-{uuid.uuid4().hex}"
     await session.send("MKCOL", path)
     await session.send("MOVE", path, headers={"Destination": f"{path}-moved"})
     await session.send("DELETE", f"{path}-moved")
@@ -180,7 +180,6 @@ class Measures:
         self.measure_fairness("polls", HEAVY_CLIENT_COUNT, poll_request, json.loads(response)["requestId"])
 
     def measure_directories(self) -> None:
-        asyncio.run(Session(self.heavy).send("MKCOL", "/directories"))
         self.measure_fairness("directories", HEAVY_CLIENT_COUNT, change_directories)
 
     def measure_bulk_delete(self) -> None:
