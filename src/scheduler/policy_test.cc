@@ -303,7 +303,7 @@ TEST_F(PolicyTest, RepacksTwinsTogetherInTimeForTheDeadline) {
   view.now_s += 650;
   EXPECT_THAT(decide_mounts().repack_tape_ids, UnorderedElementsAre(TapeId{1}, TapeId{12}));
   EXPECT_THAT(alarms, IsEmpty());
-  view.now_s += 170;  // The safety margin begins.
+  view.now_s += 100;
   decide_mounts();
   EXPECT_THAT(alarms, Contains(HasSubstr("reclaim_deadline_s is at risk for 2 tapes")));
 }

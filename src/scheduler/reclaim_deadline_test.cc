@@ -104,6 +104,18 @@ TEST_F(ReclaimDeadlineTest, ReadsIntoTheRecallSpaceOnlyIfNoRewriteWillFreeRepack
   EXPECT_THAT(decide_mounts().borrowing_tape_ids, IsEmpty());
 }
 
+TEST_F(ReclaimDeadlineTest, StartsEarlierIfPollsCouldTakeMuchOfTheDeadline) {
+  settings.reclaim_deadline_s = 60;
+  settings.mount_s = settings.unmount_s = settings.full_locate_s = 0;
+  add_drives(10);
+  add_scratch_tapes(10);
+  catalog::TapeInfo& tape = add_written_tape(0.001);
+  delete_bytes(tape, 0.1, 20);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+  view.now_s += 4;
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
+}
+
 TEST_F(ReclaimDeadlineTest, StartsNoMoreRepackReadsThanDrivesCanRewrite) {
   add_drives(10);
   add_scratch_tapes(40);
@@ -146,7 +158,7 @@ TEST_F(ReclaimDeadlineTest, ReportsAnOutageOnceItUsesUpTheSlack) {
   add_scratch_tapes(10);
   add_dirty_tape(0);
   EXPECT_THAT(list_alarms(), IsEmpty());
-  view.now_s += 870;
+  view.now_s += 800;
   EXPECT_THAT(list_alarms(), ElementsAre(HasSubstr("its library has no usable drive")));
 }
 

@@ -12,6 +12,8 @@ constexpr double kResidenceCycles = 0.9;
 // Repack gets this multiple of the drives that users leave, because it passes their recent requests.
 constexpr double kUnusedDriveFactor = 1.2;
 constexpr double kMinUnusedShare = 0.1;
+// The polls between the steps of a repack, if wake-ups are lost. It widens the safety margin of a short deadline.
+constexpr double kSoftwareDelayS = 15;
 constexpr double kReadPauseFactor = 1.25;
 
 // The work of some tasks, by the resource that it needs.
@@ -154,11 +156,13 @@ double get_deadline_at_s(const ClusterState& state, const TapeState& tape) {
 }
 
 bool is_past_latest_start(const ClusterState& state, const ReclaimTask& task) {
-  return task.deadline_at_s - state.now_s < (1 - kLatestStartFraction) * state.settings.reclaim_deadline_s;
+  return get_time_left_s(state, task.deadline_at_s) <
+         (1 - kLatestStartFraction - kSafetyMargin) * state.settings.reclaim_deadline_s;
 }
 
 double get_time_left_s(const ClusterState& state, double deadline_at_s) {
-  return deadline_at_s - kSafetyMargin * state.settings.reclaim_deadline_s - state.now_s;
+  const double deadline_s = state.settings.reclaim_deadline_s;
+  return deadline_at_s - std::clamp(kSoftwareDelayS, kSafetyMargin * deadline_s, deadline_s / 3) - state.now_s;
 }
 
 double get_live_s(const ClusterState& state, const TapeState& tape) {

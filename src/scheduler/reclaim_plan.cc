@@ -15,6 +15,7 @@ constexpr double kMostlyDeadRatio = 2.0 / 3;
 constexpr double kMaxPurgeLagS = 1;
 constexpr double kShortageDeadRatio = 0.1;
 constexpr double kShortagePriority = 0.8;
+constexpr double kWarningMargin = 0.15;  // Of reclaim_deadline_s: the time that an alarm leaves the operator.
 constexpr double kOwnStartUrgency = 0.7;
 constexpr double kCachedCycles = 3;
 
@@ -86,16 +87,19 @@ bool should_borrow_recall_space(const ClusterState& state, const PoolSpace& spac
          });
 }
 
-// An outage of drives or a disabled tape may end in time, so it counts only from when it uses up the safety margin.
+// An outage of drives or a disabled tape may end in time, so it counts only from when it uses up the warning margin.
+// A repack that runs is planned to end as late as the smaller safety margin.
 bool is_at_risk(const ClusterState& state, const ReclaimTask& task) {
-  const double time_left_s = get_time_left_s(state, task.deadline_at_s);
-  if (task.obstacle.empty()) return task.finish_at_s > task.deadline_at_s || time_left_s <= 0;
-  return task.obstacle == kNoSpaceObstacle || task.finish_at_s - state.now_s >= time_left_s;
+  const double deadline_s = state.settings.reclaim_deadline_s;
+  if (!task.obstacle.empty())
+    return task.obstacle == kNoSpaceObstacle || task.finish_at_s >= task.deadline_at_s - kWarningMargin * deadline_s;
+  const double margin = needs_repack(*task.tape) && !task.tape->is_repacking ? kWarningMargin : kSafetyMargin;
+  return task.finish_at_s > task.deadline_at_s || state.now_s >= task.deadline_at_s - margin * deadline_s;
 }
 
 // Names the tape that is predicted to be latest, relative to its deadline.
 void add_deadline_alarms(const ClusterState& state, const std::vector<ReclaimTask>& tasks, ReclaimPlan& plan) {
-  if (state.purge_lag_s > (1 - kSafetyMargin) * state.settings.reclaim_deadline_s) {
+  if (state.purge_lag_s > (1 - kWarningMargin) * state.settings.reclaim_deadline_s) {
     plan.alarms.push_back(
         fmt::format("reclaim_deadline_s is at risk: the purge is {:.0f} s behind", state.purge_lag_s));
   }
