@@ -97,7 +97,7 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   // A repack has taken a spare tape, and needs what is left of it.
   if (scratch_count < 0 && space.repacking_count > 0) return {};
 
-  std::vector<std::pair<std::array<int64_t, 8>, const TapeState*>> ranked_tapes;
+  std::vector<std::pair<std::array<int64_t, 7>, const TapeState*>> ranked_tapes;
   for (const TapeState* tape : pool.tapes) {
     if (!tape->is_appendable() || (tape->drive != nullptr && !tape->is_loaded_and_idle())) continue;
     if (!state.is_mountable(*tape)) continue;
@@ -114,8 +114,8 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
     const bool is_same_kind = tape->is_scratch || tape->is_repack_target == is_repack;
     const int64_t preferred_bytes =
         tape->is_scratch ? tape->capacity_bytes + (tape->dead_bytes > 0) : tape->end_position;
-    ranked_tapes.push_back({{!is_suitable, is_small, !is_repack && !is_same_kind, tape->drive == nullptr,
-                             tape->is_scratch, !is_same_kind, -preferred_bytes, tape->tape_id.value},
+    ranked_tapes.push_back({{!is_suitable, is_small, tape->drive == nullptr, tape->is_scratch, !is_same_kind,
+                             -preferred_bytes, tape->tape_id.value},
                             tape});
   }
   const size_t sorted_count = std::min<size_t>(ranked_tapes.size(), state.usable_drive_count + space.spare_count);

@@ -14,8 +14,7 @@ void add_write_demands(const ClusterState& state, const ReclaimPlan& plan, FairS
                        std::vector<Demand>& demands);
 
 // Returns the tapes on which a new mount of one queue of `pool` can start, best first: loaded, then partly written,
-// then scratch, and last the tapes of rewrites (for ingest) and small cartridges. Ingest does not get the spare tapes,
-// nor any tape whose free space repack needs.
+// then scratch, and small cartridges last. Ingest does not get the spare tapes, nor any whose free space repack needs.
 std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const PoolState& pool, bool is_repack);
 
 }  // namespace fta::scheduler
