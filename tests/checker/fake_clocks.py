@@ -16,13 +16,17 @@ def install_fake_clocks(directory: pathlib.Path, fta_bin_directory: pathlib.Path
     directory.mkdir()
     (directory / "pids").touch()
     (directory / "pids").chmod(0o666)
+    # libfaketime 0.9.10 shifts absolute timers of CLOCK_MONOTONIC too, which stops every timer of Boost.Asio. It has
+    # no option against that, so the processes load a copy that does not export the function.
+    (library := directory / "libfaketime.so").write_bytes(
+        FAKETIME_LIBRARIES[0].read_bytes().replace(b"timerfd_settime", b"timerfd_unused_"))
     # Both start the server that is beside their resolved path.
     for program in (fta_bin_directory / "fta", POSTGRESQL_BIN_DIRECTORY / "pg_ctl"):
         shutil.copy(program, directory)
     for program, host_directory in [(fta_bin_directory / "ftad", "${2%/*}"),
                                     (POSTGRESQL_BIN_DIRECTORY / "postgres", "${2%/*/postgresql}")]:
         (directory / program.name).write_text(
-            f'#!/bin/sh\necho $$ >> "{directory}/pids"\nexec env LD_PRELOAD={FAKETIME_LIBRARIES[0]} '
+            f'#!/bin/sh\necho $$ >> "{directory}/pids"\nexec env LD_PRELOAD={library} '
             f'FAKETIME_TIMESTAMP_FILE="{host_directory}/clock-offset" FAKETIME_CACHE_DURATION=1 NO_FAKE_STAT=1 '
             f'FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 "{program}" "$@"\n')
         (directory / program.name).chmod(0o755)
