@@ -3,7 +3,7 @@
 import pytest
 
 from damage_checks import check_damage_history
-from test_history_checks import (FINAL_RECORDS, MOVE_DIRECTORY, OTHER_PATH, create_attempt, create_segment, get,
+from test_history_checks import (FINAL_RECORDS, MOVE_DIRECTORY, OTHER_PATH, PATH, create_attempt, create_segment, get,
                                  get_content, get_headers, put, replay, respond, sample_status, stat)
 
 EXPOSURE = {"event": "exposure", "start_s": 10, "time_s": 20}
@@ -16,6 +16,13 @@ def scan_storage(tape_count, replica_count, **values):
             "tapes": [{"name": f"tape-{index}", "segments": [create_segment()]} for index in range(tape_count)],
             "replicas": [{"name": f"/buffer-{index}/replicas/00/1-7", **create_segment(), **values}
                          for index in range(replica_count)]}
+
+
+def read_repeated_upload(path=PATH, content_seed=2):
+    """A repeat stores the upload of file 1 again as file 2, which is then read with the content of seed 2."""
+    original = put(0, content_seed)
+    original["result"]["headers"]["etag"] = '"1"'
+    return [*replay(original, create_attempt(11, 201, get_headers(2))), get(12, 2, path), EXPOSURE]
 
 
 HISTORIES = {
@@ -40,6 +47,9 @@ HISTORIES = {
     "internal error after the pass": ([respond("get", 21, 500), EXPOSURE], ["undocumented_refusal"]),
     "put gets 500": ([put(11, 1, 500), EXPOSURE], ["undocumented_refusal"]),
     "lost outcome": ([*replay(put(0, 1), create_attempt(21, 201, get_headers(2))), EXPOSURE], []),
+    "file of a repeat": (read_repeated_upload(), []),
+    "file of a repeat under another name": (read_repeated_upload(FOREIGN_PATH), ["wrong_file"]),
+    "file of a repeat with other bytes": (read_repeated_upload(content_seed=3), ["wrong_bytes"]),
     "lost outcome after the pass": (
         [*replay(put(21, 1), create_attempt(22, 201, get_headers(2))), EXPOSURE], ["replay_differs"]),
     "file is shown as lost": ([sample_status(11, lost_file_count=1), EXPOSURE], []),
