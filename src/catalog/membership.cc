@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "catalog/retry.h"
 #include "common/clock.h"
@@ -19,7 +20,15 @@ constexpr double kLookUpTimeoutS = 2;
 constexpr double kRefreshRetryDelayS = 0.01;
 constexpr double kMaxIdleTimeAgeS = 2;  // A report in which only the drives' idle time has grown is sent this often.
 constexpr double kMaxReportAgeS = 30;   // Repairs a report that a delayed call has overwritten.
-constexpr double kHeartbeatJitter = 0.1;
+constexpr double kHeartbeatSlotsPerInterval = 10;
+
+// About `interval_s`. It ends on a grid of Unix time, so that the server handles many heartbeats in one wake-up of its
+// threads. The random slot spreads the nodes over the grid again after a failover has put them in step.
+double draw_heartbeat_delay_s(double interval_s) {
+  const double slot_s = interval_s / kHeartbeatSlotsPerInterval;
+  const double now_s = get_unix_time_s();
+  return slot_s * std::floor((now_s + interval_s) / slot_s + 2 * draw_fraction() - 0.5) - now_s;
+}
 
 Result<CatalogPosition> read_position(const ClusterConfig& config, const NodeConfig& node) {
   const Result<NodeState> result = read_node_state(node.data_directory);
@@ -101,8 +110,7 @@ void Membership::start_heartbeats(double interval_s) {
   threads_.emplace_back([this, interval_s](const std::stop_token& stop) {
     for (WakeUps::Listener listener(wake_ups_, WakeUp::term); !stop.stop_requested();) {
       send_heartbeat();
-      // Random, or all nodes would stay in step after a failover.
-      listener.wait_for_wake_up(interval_s * (1 + kHeartbeatJitter * (draw_fraction() - 0.5)), stop);
+      listener.wait_for_wake_up(draw_heartbeat_delay_s(interval_s), stop);
     }
   });
 }
