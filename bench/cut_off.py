@@ -66,7 +66,7 @@ def main() -> None:
 
         def measure_delay_s(condition: str) -> float:
             wait_until(lambda: query_value(condition), condition, interval_s=0.02)
-            return round(time.time() - options.at_unix_s, 2)
+            return round(time.time() - float(options.at_unix_s), 2)
         time.sleep(options.at_unix_s - time.time())
         term = query_value("term FROM leader")
         cut_at_s = options.at_unix_s + MAX_CUT_DELAY_S
