@@ -56,7 +56,8 @@ struct ReportChanges {
   // Commits that changed the node list: those that this server has answered, and those that the answer includes.
   int64_t commit_count = 0;
   int64_t included_commit_count = 0;
-  FTA_FIELDS(ReportChanges, cursor, buffers, drives, leader, commit_count, included_commit_count)
+  uint64_t list_checksum = 0;  // The sum of hash_node over the list that results.
+  FTA_FIELDS(ReportChanges, cursor, list_checksum, buffers, drives, leader, commit_count, included_commit_count)
 };
 
 struct NodeChanges {

@@ -198,12 +198,14 @@ Status Membership::refresh_nodes(double timeout_s) {
   const double started_at_s = get_monotonic_s();
   const double deadline_s = called_at_s + timeout_s;
   // The server loads a change shortly after it has acknowledged it.
+  bool is_list_valid = true;
   for (int64_t required_commit_count = INT64_MAX; get_monotonic_s() < deadline_s; sleep_for(kRefreshRetryDelayS)) {
-    auto nodes = std::make_shared<NodeList>(*get_nodes());
+    auto nodes = std::make_shared<NodeList>(is_list_valid ? *get_nodes() : NodeList{});
     NodeChanges changes = FTA_TRY(catalog_->call(GetNodeChanges{role_, nodes->cursor}, deadline_s - get_monotonic_s()));
     required_commit_count = std::min(required_commit_count, changes.reports.commit_count);
     const bool is_current = changes.reports.included_commit_count >= required_commit_count;
-    apply_node_changes(*nodes, std::move(changes));
+    is_list_valid = apply_node_changes(*nodes, std::move(changes));
+    if (!is_list_valid) continue;
     const std::lock_guard lock(nodes_mutex_);
     nodes_ = std::move(nodes);
     if (!is_current) continue;

@@ -1,8 +1,10 @@
 #include "catalog/node_list.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/api.h"
+#include "common/checksum.h"
 
 namespace fta::catalog {
 namespace {
@@ -19,7 +21,7 @@ const NodeInfo* find_node(const NodeList& list, NodeId node_id) {
   return position == list.nodes.end() || position->node_id != node_id ? nullptr : &*position;
 }
 
-void apply_node_changes(NodeList& list, NodeChanges changes) {
+bool apply_node_changes(NodeList& list, NodeChanges changes) {
   for (NodeInfo& node : changes.nodes) {
     const auto position = find_position(list.nodes, node.node_id);
     if (find_node(list, node.node_id) == nullptr) {
@@ -39,6 +41,16 @@ void apply_node_changes(NodeList& list, NodeChanges changes) {
   for (const DriveStatus& drive : changes.reports.drives) list.drives[drive.drive_id] = drive;
   list.leader = changes.reports.leader;
   list.cursor = std::move(changes.reports.cursor);
+  uint64_t checksum = 0;
+  for (const NodeInfo& node : list.nodes) checksum += hash_node(node);
+  return checksum == changes.reports.list_checksum;
+}
+
+uint64_t hash_node(const NodeInfo& node) {
+  const std::array<int64_t, 6> fields = {node.node_id.value, node.incarnation.value, node.is_alive,
+                                         node.is_ready,      node.is_draining,       node.is_removed};
+  const uint64_t crc32c = compute_crc32c({reinterpret_cast<const char*>(fields.data()), sizeof fields});
+  return crc32c * crc32c;  // A CRC is linear, so opposite changes of two nodes could cancel in the sum.
 }
 
 bool are_reports_equivalent(const NodeReport& first, const NodeReport& second) {

@@ -23,8 +23,12 @@ struct NodeList {
 // Returns null if `list` lacks the node.
 const NodeInfo* find_node(const NodeList& list, NodeId node_id);
 
-// Precondition: `changes` is the answer for list.cursor.
-void apply_node_changes(NodeList& list, NodeChanges changes);
+// Precondition: `changes` is the answer for list.cursor. Returns false if the result differs from the server's list, as
+// after a restore that has undone a version. The caller must then start from an empty list.
+[[nodiscard]] bool apply_node_changes(NodeList& list, NodeChanges changes);
+
+// Covers the node's row. The fields that it omits change only with the incarnation.
+uint64_t hash_node(const NodeInfo& node);
 
 // Ignores the drives' idle time, which grows while nothing happens.
 bool are_reports_equivalent(const NodeReport& first, const NodeReport& second);

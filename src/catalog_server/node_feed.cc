@@ -9,8 +9,11 @@ void NodeFeed::set_node(const catalog::NodeInfo& node, int64_t list_version) {
   json::value row = to_json(node);
   row.as_object().erase("buffer");
   row.as_object().erase("is_drained");
-  rows_.erase({std::exchange(row_versions_[node.node_id], list_version), node.node_id});
-  rows_[{list_version, node.node_id}] = {node.role, json::serialize(row)};
+  if (const auto previous = rows_.extract({std::exchange(row_versions_[node.node_id], list_version), node.node_id})) {
+    hash_sums_[previous.mapped().role] -= previous.mapped().hash;
+  }
+  rows_[{list_version, node.node_id}] = {node.role, json::serialize(row), hash_node(node)};
+  hash_sums_[node.role] += hash_node(node);
   list_version_ = std::max(list_version_, list_version);
 }
 
@@ -56,14 +59,17 @@ bool NodeFeed::has_changes(Role role, const catalog::NodeListCursor& cursor) con
 }
 
 std::string NodeFeed::format_changes(const catalog::GetNodeChanges& request, catalog::ReportChanges reports) const {
-  const bool needs_all_nodes = request.role == Role::scheduler || request.role == Role::buffer;
+  const auto is_needed = [&](Role role) {
+    return role == Role::buffer || request.role == Role::scheduler || request.role == Role::buffer;
+  };
   std::vector<std::string_view> rows;
   for (auto row = rows_.upper_bound({request.cursor.list_version, NodeId{INT64_MAX}}); row != rows_.end(); ++row) {
-    if (needs_all_nodes || row->second.role == Role::buffer) rows.emplace_back(row->second.json);
+    if (is_needed(row->second.role)) rows.emplace_back(row->second.json);
   }
   reports.cursor =
       request.cursor.server_id == server_id_ ? request.cursor : catalog::NodeListCursor{.server_id = server_id_};
-  reports.cursor.list_version = std::max(list_version_, request.cursor.list_version);
+  reports.cursor.list_version = list_version_;
+  for (const auto& [role, hash_sum] : hash_sums_) reports.list_checksum += is_needed(role) ? hash_sum : 0;
   reports.leader = leader_;
   if (request.role == Role::scheduler) reports.drives = list_drives(reports.cursor.report_version);
   add_buffer_reports(request, reports);

@@ -40,6 +40,7 @@ class NodeFeed {
   struct Row {
     Role role = Role::buffer;
     std::string json;  // Formatted once, because a start of N nodes sends N * N rows.
+    uint64_t hash = 0;
   };
   struct Buffer {
     int64_t version = 0;
@@ -61,6 +62,7 @@ class NodeFeed {
   int64_t common_version_ = 0;                      // report_version_ at the last change that every role receives.
   std::map<std::pair<int64_t, NodeId>, Row> rows_;  // By list version.
   std::unordered_map<NodeId, int64_t> row_versions_;
+  std::map<Role, uint64_t> hash_sums_;
   std::vector<Buffer> buffers_;
   std::map<int64_t, size_t> urgent_indexes_;  // By Buffer::urgent_version.
   std::unordered_map<NodeId, size_t> buffer_indexes_;

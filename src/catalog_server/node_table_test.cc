@@ -64,9 +64,9 @@ class NodeTableTest : public testing::Test {
     return run_for(duration_s, [&](int64_t id) { return silent_ids.contains(id); });
   }
 
-  catalog::NodeChanges fetch_changes(Role role) {
+  catalog::NodeChanges fetch_changes(Role role, bool is_list_valid = true) {
     const auto changes = parse_json<catalog::NodeChanges>(table->get_feed().format_changes({role, list.cursor}, {}));
-    apply_node_changes(list, changes.value());
+    EXPECT_EQ(apply_node_changes(list, changes.value()), is_list_valid);
     return *changes;
   }
 
@@ -154,6 +154,29 @@ TEST_F(NodeTableTest, OnlyChangedRowsAreSentAlsoAfterAFailover) {
   EXPECT_TRUE(send_heartbeat(2).value().has_node_changes);
   EXPECT_EQ(fetch_changes(Role::buffer).nodes.size(), 1);
   EXPECT_EQ(list.nodes.size(), kNodeCount + 1);
+}
+
+TEST_F(NodeTableTest, VersionThatARestoreHasUndoneAndReusedIsDetected) {
+  NodeRow row = make_row(7, 2);
+  row.node.is_alive = false;
+  apply_rows({row});
+  fetch_changes(Role::tape);
+  start_term("restored");
+  apply_rows({make_row(8, 2)});
+  fetch_changes(Role::tape, false);
+  list = {};
+  fetch_changes(Role::tape);
+  EXPECT_TRUE(find_node(list, NodeId{7})->is_alive);
+}
+
+TEST_F(NodeTableTest, ReplacedOrMissingLeaderIsLostAtOnce) {
+  EXPECT_FALSE(fetch_changes(Role::scheduler).reports.leader.is_lost);
+  NodeRow row = make_row(kLeaderId, 2);
+  row.node.incarnation = {1000};
+  apply_rows({row});
+  EXPECT_TRUE(fetch_changes(Role::scheduler).reports.leader.is_lost);
+  table->apply_membership({.list_version = 2}, get_now_s());
+  EXPECT_TRUE(fetch_changes(Role::scheduler).reports.leader.is_lost);
 }
 
 TEST_F(NodeTableTest, BoundedAnswersReachEveryReportWhileAllKeepChanging) {
