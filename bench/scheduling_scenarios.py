@@ -109,6 +109,26 @@ def build_small_buffer(scenario: Scenario) -> None:
     add_shared_library(scenario, 24, 12)
 
 
+def build_tiny_buffer(scenario: Scenario) -> None:
+    """The buffer holds less than archive_deadline_s of ingest."""
+    add_shared_library(scenario, 24, 7)
+
+
+def build_heavy_ingest(scenario: Scenario) -> None:
+    """Ingest needs 90% of the drives, and keeps a small buffer nearly full."""
+    scenario.cluster.update(drives=24, buffer_capacity_bytes=4_000_000)
+    scenario.add_skewed_analysts(scenario.add_preloads(1000), 0.12, 1000, (1, 1, 2, 3))
+    scenario.add_ingest(7.2, 1000)
+
+
+def build_recent_reads(scenario: Scenario) -> None:
+    """During a campaign, analysts also read files that were written a few minutes earlier."""
+    add_shared_library(scenario, 24, 60)
+    for put in scenario.random.sample([line for line in scenario.operations if line["op"] == "put"], 200):
+        scenario.add_operation(min(1000, put["t"] + scenario.random.uniform(30, 300)), "recall",
+                               f"analyst{scenario.random.randrange(20)}", paths=[put["path"]])
+
+
 def build_full_buffer(scenario: Scenario) -> None:
     """For 300 s the ingest exceeds what all drives can write."""
     add_shared_library(scenario, 24, 60)

@@ -26,8 +26,9 @@ inline CacheSegment get_cache_segment(bool was_requested, bool is_popular) {
 // Returns the segment that most exceeds its share. The others use what one segment does not fill.
 inline CacheSegment select_victim_segment(const SegmentBytes& bytes) {
   constexpr std::array<double, kCacheSegmentCount> kShares{0.08, 0.12, 0.8};
-  return std::ranges::max({kUnreadSegment, kReadSegment, kPopularSegment}, {},
-                          [&](CacheSegment segment) { return static_cast<double>(bytes[segment]) / kShares[segment]; });
+  constexpr std::array kSegments{kUnreadSegment, kReadSegment, kPopularSegment};
+  return *std::ranges::max_element(
+      kSegments, {}, [&](CacheSegment segment) { return static_cast<double>(bytes[segment]) / kShares[segment]; });
 }
 
 }  // namespace fta::buffer

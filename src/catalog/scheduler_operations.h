@@ -106,7 +106,8 @@ struct LibraryCost {
   int read_cost = 0;
   bool has_spare_drives = false;  // Lets its write mounts wait for their own datasets; see ClaimArchiveJobs.
   double prefetch_horizon_s = 0;  // A prefetch must repay its drive time within this time.
-  FTA_FIELDS(LibraryCost, library_id, read_cost, has_spare_drives, prefetch_horizon_s)
+  bool writes_batches = false;    // Its mounts for new files claim batches.
+  FTA_FIELDS(LibraryCost, library_id, read_cost, has_spare_drives, prefetch_horizon_s, writes_batches)
 };
 
 // The largest stage request that always counts as small.

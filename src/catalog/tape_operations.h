@@ -157,7 +157,7 @@ struct ArchiveClaim {
   std::vector<ArchiveJob> jobs;
   bool is_tape_full = false;  // The next job does not fit in tape_free_bytes.
   bool is_waiting = false;    // The queue has jobs, which are left to other tapes for now.
-  bool is_batch = false;      // The mount writes new files in a library without spare drives.
+  bool is_batch = false;      // The mount writes new files in a library with writes_batches.
   FTA_FIELDS(ArchiveClaim, jobs, is_tape_full, is_waiting, is_batch)
 };
 

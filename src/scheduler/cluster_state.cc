@@ -23,6 +23,7 @@ Tuning adapt_tuning(SchedulingPolicy policy, Tuning tuning) {
   tuning.empty_drive_share = 0;
   tuning.library_cost_scale = 0;
   tuning.should_steal_reads = false;
+  tuning.should_write_batches = false;
   tuning.should_bind_late = false;
   tuning.popularity_window_cycles = 0;
   tuning.should_expedite_reads = false;

@@ -63,11 +63,14 @@ std::vector<catalog::LibraryCost> compute_library_costs(const ClusterState& stat
   std::vector<catalog::LibraryCost> costs;
   for (const auto& [library_id, library] : state.libraries) {
     const double load_cost = std::ceil(state.tuning.library_cost_scale * (loads[library_id] - min_load));
-    costs.push_back({library_id,
-                     library.usable_drive_count == 0 ? kUnusableLibraryCost
-                                                     : static_cast<int>(std::min<double>(load_cost, kMaxLoadCost)),
-                     state.has_spare_drives(library_id),
-                     get_prefetch_horizon_s(state, get_max_waiting_priority(assignment, library_id))});
+    const bool has_spare_drives = state.has_spare_drives(library_id);
+    costs.push_back(
+        {.library_id = library_id,
+         .read_cost = library.usable_drive_count == 0 ? kUnusableLibraryCost
+                                                      : static_cast<int>(std::min<double>(load_cost, kMaxLoadCost)),
+         .has_spare_drives = has_spare_drives,
+         .prefetch_horizon_s = get_prefetch_horizon_s(state, get_max_waiting_priority(assignment, library_id)),
+         .writes_batches = state.tuning.should_write_batches && !has_spare_drives && has_space_for_batches(state)});
   }
   return costs;
 }

@@ -208,6 +208,32 @@ TEST_F(PolicyTest, MovesTheMostUrgentRecallToALibraryWithLessUrgentWork) {
   EXPECT_THAT(decide_mounts().rerouted_tape_ids, IsEmpty());
 }
 
+TEST_F(PolicyTest, AFullBufferLeavesAnEighthOfTheDrivesToOverdueSmallRequests) {
+  add_drives(12);
+  for (int index = 0; index < 12; ++index) add_mount(index, MountKind::write, add_written_tape(0.1).tape_id, 100);
+  add_scratch_tapes(20);
+  add_queue(QueueKind::archive, 1, "", 5000, 100);
+  buffer.ingest_bytes = std::exchange(buffer.ingest_available_bytes, 0);
+  add_recalls("campaign", 1000, 100);
+  add_recalls("a", 1, 1);
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, IsEmpty());
+  for (const char* user : {"b", "c"}) add_recalls(user, 1, 20);
+  EXPECT_THAT(decide_mounts().stopped_mount_ids, SizeIs(1));
+}
+
+TEST_F(PolicyTest, WritesBatchesOnlyWithoutSpareDrivesAndWithBufferSpace) {
+  add_drives(1);
+  EXPECT_FALSE(decide_mounts().library_costs.at(0).writes_batches);
+  add_mount(0, MountKind::write, add_written_tape(0.1).tape_id, 1);
+  ClusterState state(settings);
+  state.apply_view(view);
+  state.buffer = buffer;
+  state.pools.at(PoolId{1}).ingest_bytes_per_s = kDriveSecondBytes;
+  EXPECT_TRUE(Policy().decide_mounts(state).library_costs.at(0).writes_batches);
+  state.buffer.ingest_available_bytes = 5 * kDriveSecondBytes;
+  EXPECT_FALSE(Policy().decide_mounts(state).library_costs.at(0).writes_batches);
+}
+
 TEST_F(PolicyTest, MountsNothingThatCannotLand) {
   add_drives(4);
   for (int index = 0; index < 4; ++index) add_recalls("a", 1);

@@ -64,6 +64,22 @@ bool is_paced(const TapeState& tape) {
   return tape.is_repacking && tape.first_dead_position && *tape.first_dead_position <= tape.repack_position;
 }
 
+// A full buffer raises ingest above any recall, which would stop all analysts for a few percent more throughput. So
+// small requests that have reached their target may hold an eighth of the drives, whatever else users wait for. That
+// shrinks to none while half of the drives are down, because the buffer must then last until they return.
+void protect_small_requests(const ClusterState& state, std::vector<Demand>& demands) {
+  constexpr double kProtectedPriority = 1000;
+  std::vector<Demand*> candidates;
+  for (Demand& demand : demands) {
+    if (demand.bulk_fraction < 0.5 && (demand.is_running || demand.priority >= 1)) candidates.push_back(&demand);
+  }
+  std::ranges::stable_sort(candidates, std::greater{},
+                           [](const Demand* demand) { return std::pair(demand->is_running, demand->priority); });
+  const int64_t down_count = std::ssize(state.drives) - state.usable_drive_count;
+  candidates.resize(std::clamp<int64_t>((state.usable_drive_count - down_count) / 8, 0, std::ssize(candidates)));
+  for (Demand* demand : candidates) demand->priority += kProtectedPriority;
+}
+
 bool can_serve_queue(const ClusterState& state, const std::vector<std::string>& blocked_users,
                      const QueueSummary& queue) {
   return state.buffer.can_store_file(queue.min_file_bytes, queue.user.empty()) &&
@@ -164,6 +180,7 @@ void add_read_demands(const ClusterState& state, const ReclaimPlan& plan, const 
          std::lerp(interactive_wait_s / 2, bulk_wait_s, fraction)},
         std::move(user_demands[user]), state.now_s, demands);
   }
+  protect_small_requests(state, demands);
   fair_share.add_demands({"repack", tuning.repack_share * std::max(0.1, plan.max_priority) * drive_count, bulk_wait_s},
                          std::move(repack_demands), state.now_s, demands);
 }

@@ -9,9 +9,9 @@ namespace fta::scheduler {
 
 struct Tuning {
   // The waits at which each class reaches priority 1.
-  double interactive_wait_cycles = 2.4;
+  double interactive_wait_cycles = 2.5;
   double bulk_wait_cycles = 8.3;
-  double ingest_wait_cycles = 1.3;
+  double ingest_wait_cycles = 1.15;
   double bulk_file_count = 60;  // The backlog of a user whose target is midway between the first two.
 
   // A claimant that holds more than its share has a priority under 1, however long its jobs have waited.
@@ -30,6 +30,7 @@ struct Tuning {
   double short_quantum_cycles = 0.5;      // Up to four times as long in a library with few drives.
   double long_quantum_cycles = 10;
   double write_interrupt_priority = 0.9;    // A read from this priority on stops the write mount of its own tape.
+  bool should_write_batches = true;         // In a library without spare drives.
   bool should_bind_late = true;             // A drive's next tape is chosen only once the drive is empty.
   double popularity_window_cycles = 60;     // Two requests within this time make a dataset popular.
   double max_prefetch_horizon_cycles = 60;  // While no demand waits for a drive; see LibraryCost.
@@ -62,10 +63,10 @@ struct Tuning {
   FTA_FIELDS(Tuning, interactive_wait_cycles, bulk_wait_cycles, ingest_wait_cycles, interactive_share, bulk_share,
              ingest_share, write_horizon_cycles, write_start_priority, rate_window_cycles, should_observe_write_rate,
              spare_drive_share, loaded_tape_factor, preemption_factor, urgent_priority, short_quantum_cycles,
-             long_quantum_cycles, write_interrupt_priority, bulk_file_count, balance_margin, should_bind_late,
-             popularity_window_cycles, max_prefetch_horizon_cycles, min_prefetch_horizon_cycles, empty_drive_share,
-             library_cost_scale, should_expedite_reads, should_steal_reads, repack_priority_factor, repack_share,
-             repack_start_priority, max_tape_urgency, guarantee_start_urgency, guarantee_full_urgency,
+             long_quantum_cycles, write_interrupt_priority, bulk_file_count, balance_margin, should_write_batches,
+             should_bind_late, popularity_window_cycles, max_prefetch_horizon_cycles, min_prefetch_horizon_cycles,
+             empty_drive_share, library_cost_scale, should_expedite_reads, should_steal_reads, repack_priority_factor,
+             repack_share, repack_start_priority, max_tape_urgency, guarantee_start_urgency, guarantee_full_urgency,
              repack_horizon_cycles, reclaim_pace_priority, max_repack_tape_urgency, immediate_repack_share,
              should_keep_prefixes, repack_buffer_share, recall_space_cycles, should_close_dirty_tapes,
              cta_threshold_cycles, cta_age_cycles, is_cta_interactive_first)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/archive_deadline.h"
 #include "scheduler/pool_space.h"
 
 namespace fta::scheduler {
@@ -55,6 +56,15 @@ std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id,
 }
 
 }  // namespace
+
+bool has_space_for_batches(const ClusterState& state) {
+  constexpr double kMaxFill = 0.6;
+  constexpr int kReplicaCount = 2;
+  double bytes_per_s = 0;
+  for (const auto& [pool_id, pool] : state.pools) bytes_per_s += pool.ingest_bytes_per_s / state.settings.tape_copies;
+  return kReplicaCount * bytes_per_s * get_archive_deadline_s(state.settings) <
+         kMaxFill * (state.buffer.ingest_bytes + state.buffer.ingest_available_bytes);
+}
 
 std::vector<Demand> list_write_mounts(const ClusterState& state, PoolId pool_id, bool is_repack) {
   std::vector<Demand> demands;

@@ -17,4 +17,7 @@ void add_write_demands(const ClusterState& state, const ReclaimPlan& plan, FairS
 // then scratch, and small cartridges last. Ingest does not get the spare tapes, nor any whose free space repack needs.
 std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const PoolState& pool, bool is_repack);
 
+// False if the files that arrive within archive_deadline_s would take most of the space that ingest can get.
+bool has_space_for_batches(const ClusterState& state);
+
 }  // namespace fta::scheduler

@@ -79,7 +79,7 @@ std::vector<size_t> ModelCatalog::take_jobs(ModelTape& tape, Claim& claim) {
   const size_t pool_index = get_pool_index(tape);
   const ArchiveQueue& queue = archive_queues_[{pool_index, claim.is_repack}];
   claim.is_waiting = false;
-  claim.is_batch = !claim.is_repack && !library_costs_[tape.info.library_id].has_spare_drives;
+  claim.is_batch = !claim.is_repack && library_costs_[tape.info.library_id].writes_batches;
   std::vector<size_t> file_indexes;
   int64_t claimed_bytes = 0;
   int64_t batch_bytes = claim.is_batch ? claim.size.max_batch_bytes : 0;

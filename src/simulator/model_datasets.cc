@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kSampledFileCount = 16;
 constexpr size_t kRecordedRequestCount = 16;
-constexpr double kBurstFraction = 0.005;
+constexpr double kBurstFraction = 0.001;
 constexpr int kOfferedFileCount = 100;  // On each side of the position.
 
 }  // namespace
@@ -43,7 +43,8 @@ catalog::PrefetchOffer ModelCatalog::get_prefetch_offer(const ModelTape& tape, i
     if (end != tape.segments.end()) ++end;
   }
   std::map<size_t, std::vector<catalog::Segment>> dataset_segments;
-  for (const auto& [file_position, file_index] : std::ranges::subrange(begin, end)) {
+  for (auto segment = begin; segment != end; ++segment) {
+    const auto [file_position, file_index] = *segment;
     if (buffer.contains(file_index) || files_[file_index].recall_job) continue;
     dataset_segments[files_[file_index].dataset_index].push_back(describe_segment(file_index, file_position));
   }

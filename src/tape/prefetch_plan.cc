@@ -9,7 +9,7 @@ namespace {
 constexpr double kChanceRequestCount = 1.2;  // A dataset that nobody will request again has had this many too.
 constexpr double kPriorCycles = 6;           // Added to the observed time, so that a burst is not taken for a rate.
 constexpr double kMinProbability = 0.05;     // Even a file that is free to read displaces another.
-constexpr double kMaxJobWaitCycles = 1.6;    // A prefetch delays no job beyond this wait.
+constexpr double kMaxJobWaitCycles = 1.9;    // A prefetch delays no job beyond this wait.
 constexpr double kMaxTransferCycles = 4;     // Per mount.
 
 double estimate_request_probability(const catalog::PopularDataset& dataset, double cycle_s, double horizon_s) {
@@ -30,7 +30,8 @@ PrefetchPlan::PrefetchPlan(const TapeSettings& timings, int64_t tape_capacity_by
     const double probability = estimate_request_probability(dataset, cycle_s_, offer.horizon_s);
     if (probability < kMinProbability) continue;
     for (const catalog::Segment& segment : dataset.segments) {
-      files_.push_back({segment, probability * (cycle_s_ + get_transfer_s(segment)) - get_transfer_s(segment)});
+      const double mount_s = timings.mount_s + timings.unmount_s + 2 * locate_s_per_byte_ * segment.position;
+      files_.push_back({segment, probability * (mount_s + get_transfer_s(segment)) - get_transfer_s(segment)});
     }
   }
   std::ranges::stable_sort(files_, std::greater{}, &File::gain_s);
@@ -82,7 +83,7 @@ std::vector<catalog::Segment> PrefetchPlan::list_passed_files(int64_t position,
 
 // The maximum-sum subarray. Each byte that the head advances adds to the final rewind; moving it back adds nothing.
 std::vector<catalog::Segment> PrefetchPlan::list_best_run(Iterator begin, Iterator end, int64_t position) const {
-  std::ranges::subrange best_run(begin, begin);
+  std::pair best_run(begin, begin);
   double best_gain_s = 0;
   double gain_s = 0;
   int64_t end_position = 0;
@@ -98,7 +99,7 @@ std::vector<catalog::Segment> PrefetchPlan::list_best_run(Iterator begin, Iterat
     best_run = {first, file + 1};
   }
   std::vector<catalog::Segment> segments;
-  std::ranges::transform(best_run, std::back_inserter(segments), &File::segment);
+  std::ranges::transform(best_run.first, best_run.second, std::back_inserter(segments), &File::segment);
   return segments;
 }
 

@@ -37,7 +37,7 @@ class PrefetchPlanTest : public testing::Test {
     return indexes;
   }
 
-  catalog::PopularDataset dataset{.request_count = 4, .observed_s = 200, .file_count = 30};
+  catalog::PopularDataset dataset{.request_count = 6, .observed_s = 200, .file_count = 30};
   bool has_spare_drives = false;
 };
 

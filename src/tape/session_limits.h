@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "common/config.h"
+#include "common/archive_deadline.h"
 #include "tape/format.h"
 
 namespace fta::tape {
@@ -77,15 +77,13 @@ inline bool should_flush_before(const SessionLimits& limits, const UnflushedFile
 inline SessionLimits derive_session_limits(const Settings& settings, int drive_count) {
   constexpr int64_t kProcessBufferBytes = 192 << 20;
   constexpr int64_t kMaxDriveBufferBytes = 64 << 20;
-  constexpr double kFlushAgeFactor = 30;  // Keeps flushes near 3% of a streaming drive's time.
-  constexpr double kMaxBatchFactor = 10;  // Of flush_age_s. Longer batches would save under 0.3% of the time.
-  constexpr double kArchiveDeadlineCycles = 5.0 / 3;  // Five minutes for LTO-9.
-  constexpr double kArchiveDeadlineMargin = 0.025;    // For recording the batch.
+  constexpr double kFlushAgeFactor = 30;            // Keeps flushes near 3% of a streaming drive's time.
+  constexpr double kMaxBatchFactor = 10;            // Of flush_age_s. Longer batches would save under 0.3% of the time.
+  constexpr double kArchiveDeadlineMargin = 0.025;  // For recording the batch.
   const int64_t rate = std::min(settings.drive_rate_bytes_per_s, int64_t{1} << 40);
   const double exchange_s = settings.mount_s + settings.unmount_s;
   const bool is_adaptive = settings.scheduling_policy == SchedulingPolicy::adaptive;
-  const double archive_deadline_s =
-      settings.archive_deadline_s > 0 ? settings.archive_deadline_s : kArchiveDeadlineCycles * settings.get_cycle_s();
+  const double archive_deadline_s = get_archive_deadline_s(settings);
   const double flush_age_s = std::max(0.1, kFlushAgeFactor * settings.flush_s);
   const double batch_deadline_s =
       std::min((1 - kArchiveDeadlineMargin) * archive_deadline_s - settings.flush_s, kMaxBatchFactor * flush_age_s);
@@ -102,7 +100,7 @@ inline SessionLimits derive_session_limits(const Settings& settings, int drive_c
           .linger_s = std::max(0.2, 2 * settings.flush_s),
           .flush_s = settings.flush_s,
           .flush_age_s = flush_age_s,
-          .batch_deadline_s = is_adaptive && batch_deadline_s > flush_age_s ? batch_deadline_s : 0,
+          .batch_deadline_s = batch_deadline_s > flush_age_s ? batch_deadline_s : 0,
           .space_timeout_s = std::max(1.0, exchange_s / 4),
           .load_timeout_s = 3 + 2 * (settings.full_locate_s + exchange_s)};
 }

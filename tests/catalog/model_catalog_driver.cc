@@ -1,6 +1,8 @@
-// Applies the steps of test_simulator_rules.py, given as JSON in the only argument, to the simulator's catalog. Prints
+// Applies the steps of test_simulator_rules.py, given as one line of JSON input, to the simulator's catalog. Prints
 // the files of each claim and the tape of each recall.
 #include <fmt/format.h>
+
+#include <iostream>
 
 #include "common/json.h"
 #include "simulator/model_catalog.h"
@@ -74,8 +76,9 @@ std::vector<std::vector<int64_t>> run_steps(const std::vector<Step>& steps) {
 }  // namespace
 }  // namespace fta::simulator
 
-int main(int argument_count, char** arguments) {
-  FTA_CHECK(argument_count == 2);
-  const auto steps = fta::parse_json<std::vector<fta::simulator::Step>>(arguments[1]);
+int main() {
+  std::string line;
+  std::getline(std::cin, line);
+  const auto steps = fta::parse_json<std::vector<fta::simulator::Step>>(line);
   fmt::print("{}\n", fta::format_json(fta::simulator::run_steps(steps.value())));
 }

@@ -12,10 +12,10 @@ def file_ids(catalog):
     return ids
 
 
-def set_hints(catalog, has_spare_drives=False):
+def set_hints(catalog, writes_batches=False):
     catalog.require("apply_decisions", term=catalog.term, mounts=[], popularity_window_s=10**5, library_costs=[
         {"library_id": server["library_id"], "read_cost": index, "prefetch_horizon_s": 500,
-         "has_spare_drives": has_spare_drives} for index, server in enumerate(catalog.servers)])
+         "writes_batches": writes_batches} for index, server in enumerate(catalog.servers)])
 
 
 def end_burst(catalog):
@@ -71,13 +71,13 @@ def test_requests_for_one_dataset_do_not_wait_for_each_other(catalog, file_ids):
     other.query("COMMIT")
 
 
-@pytest.mark.parametrize("has_spare_drives, age_s, expected_count", [
-    (False, 0, 8), (False, 300, 5), (False, 5000, 2), (True, 0, 2)])
-def test_a_batch_shrinks_with_the_age_of_its_first_job(catalog, has_spare_drives, age_s, expected_count):
+@pytest.mark.parametrize("writes_batches, age_s, expected_count", [
+    (True, 0, 8), (True, 300, 5), (True, 5000, 2), (False, 0, 2)])
+def test_a_batch_shrinks_with_the_age_of_its_first_job(catalog, writes_batches, age_s, expected_count):
     for index in range(10):
         catalog.put(f"/dataset/{index}")
     catalog.query("UPDATE archive_jobs SET created_at_s = created_at_s - %s", age_s)
     mount = catalog.mount(1, "write")
-    set_hints(catalog, has_spare_drives)
+    set_hints(catalog, writes_batches)
     claim = catalog.claim(mount, min_bytes=100, max_bytes=200, max_batch_bytes=899, batch_bytes_per_s=1)
-    assert (len(claim["jobs"]), claim["is_batch"]) == (expected_count, not has_spare_drives)
+    assert (len(claim["jobs"]), claim["is_batch"]) == (expected_count, writes_batches)

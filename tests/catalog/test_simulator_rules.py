@@ -34,7 +34,8 @@ class GeneratedCase:
         loaded_tape_ids = self.random.sample(TAPE_IDS, 2)
         # The costs differ in parity, because only the hash that breaks a tie is not the same in both.
         costs = [{"library_id": index + 1, "read_cost": 2 * self.random.randrange(20) + index,
-                  "has_spare_drives": self.random.random() < 0.6} for index in range(2)]
+                  "has_spare_drives": self.random.random() < 0.6, "writes_batches": self.random.random() < 0.5}
+                 for index in range(2)]
         self.catalog.query("SELECT set_config('test.time_s', %s, false)", str(self.time_s))
         self.catalog.query("UPDATE drives SET loaded_tape_id = CASE WHEN drive_id = ANY (%s) THEN drive_id END",
                            loaded_tape_ids)
@@ -87,5 +88,5 @@ def test_the_simulator_claims_and_recalls_like_the_catalog(catalog, seed):
     catalog.evict_all()
     for index in case.random.sample(range(len(case.paths)), 20):
         case.recall_file(index)
-    output = subprocess.check_output([BIN_DIRECTORY / "model-catalog-driver", json.dumps(case.steps, separators=",:")])
+    output = subprocess.check_output(BIN_DIRECTORY / "model-catalog-driver", input=json.dumps(case.steps), text=True)
     assert json.loads(output) == case.results

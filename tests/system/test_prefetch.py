@@ -18,7 +18,7 @@ def test_the_second_request_for_a_dataset_brings_its_other_files_to_disk(cluster
     cluster.run_fta("drive", "up", *drive_names.values())  # One tape of each library gets all files.
     cluster.evict(list(contents))
     for path in ("/cold/0", "/hot/1", "/hot/2"):
-        time.sleep(2)  # Closer requests count as one.
+        time.sleep(1)  # Closer requests count as one.
         cluster.recall([path])
     cluster.wait_for_locality(["/hot/0", "/hot/3"], ["DISK_AND_TAPE"])
     wait_until(lambda: cluster.query_catalog("SELECT 1 FROM mounts UNION ALL SELECT 1 FROM replica_notices") == [])

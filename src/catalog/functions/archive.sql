@@ -136,7 +136,8 @@ BEGIN
   IF is_complete THEN
     claimed_paths := ARRAY(SELECT get_header_path(id, get_path(id)) FROM unnest(claimed_ids) id);
   END IF;
-  is_batch := NOT mount.is_repack AND NOT may_wait;
+  is_batch := NOT mount.is_repack AND (
+    SELECT writes_batches FROM libraries WHERE library_id = (SELECT library_id FROM tapes WHERE tape_id = mount.tape_id));
   WHILE NOT is_complete LOOP
     SELECT * INTO oldest FROM archive_jobs
     WHERE pool_id = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL

@@ -9,7 +9,7 @@ DECLARE
   sampled_file_count CONSTANT int := 16;
   recorded_request_count CONSTANT int := 16;
   slot_lock_class CONSTANT int := 16;
-  burst_fraction CONSTANT float8 := 0.005;
+  burst_fraction CONSTANT float8 := 0.001;
   -- Requests that are closer than this count as one: a client that sends one for each file shows no repeated use.
   burst_s float8 := burst_fraction * (SELECT popularity_window_s FROM scheduler_state);
 BEGIN

@@ -157,10 +157,11 @@ BEGIN
   FOR cost IN SELECT jsonb_array_elements(request->'library_costs') LOOP
     horizon_s := coalesce((cost->'prefetch_horizon_s')::float8, 0);
     UPDATE libraries SET read_cost = (cost->'read_cost')::int, has_spare_drives = cost @> '{"has_spare_drives": true}',
-                         prefetch_horizon_s = horizon_s
+                         prefetch_horizon_s = horizon_s, writes_batches = cost @> '{"writes_batches": true}'
     WHERE library_id = (cost->'library_id')::int
-          AND (read_cost, has_spare_drives, prefetch_horizon_s)
-              <> ((cost->'read_cost')::int, cost @> '{"has_spare_drives": true}', horizon_s);
+          AND (read_cost, has_spare_drives, prefetch_horizon_s, writes_batches)
+              <> ((cost->'read_cost')::int, cost @> '{"has_spare_drives": true}', horizon_s,
+                  cost @> '{"writes_batches": true}');
   END LOOP;
   UPDATE mounts SET should_stop = true
   WHERE mount_id = ANY (ARRAY(SELECT mount_id FROM mounts WHERE mount_id = ANY (stopped_ids) FOR UPDATE SKIP LOCKED));

@@ -8,4 +8,5 @@ CREATE TABLE dataset_requests (
 
 -- See ApplyDecisions and LibraryCost in scheduler_operations.h.
 ALTER TABLE scheduler_state ADD popularity_window_s float8 NOT NULL DEFAULT 0;
-ALTER TABLE libraries ADD prefetch_horizon_s float8 NOT NULL DEFAULT 0;
+ALTER TABLE libraries ADD prefetch_horizon_s float8 NOT NULL DEFAULT 0,
+                      ADD writes_batches boolean NOT NULL DEFAULT false;
