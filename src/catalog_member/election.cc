@@ -38,6 +38,8 @@ bool Election::is_eligible() const {
 
 bool Election::has_leader() const {
   if (role_ != ElectionRole::follower || !successor_.empty()) return true;
+  // It has heard of the term before it has heard from the candidate.
+  if (has_learned_term_ && vote_.empty() && now_s_ < progress_at_s_ + get_timeout_s() / 2) return true;
   return std::ranges::any_of(list_live_peers(), [&](const ElectionStatus& peer) {
     return peer.term == state_.term && (peer.role != ElectionRole::follower || !peer.successor.empty());
   });

@@ -82,14 +82,14 @@ Order Election::advance_candidate() {
   std::erase_if(higher_reports, [&](const auto& report) { return report.position <= server_.position; });
   std::erase_if(reports, [&](const auto& report) { return report.position > server_.position; });
   const auto highest = std::ranges::max_element(higher_reports, {}, [](const ElectionStatus& report) {
-    return std::tuple(report.is_running, report.position, report.is_eligible);
+    return std::tuple(report.is_running, !report.is_empty, report.position, report.is_eligible);
   });
   if (highest != higher_reports.end() && highest->is_eligible && !is_switchover_) {
     step_down(0);
     successor_ = highest->name;
   } else if (has_own_report && is_eligible() && is_quorum(reports)) {
     if (is_confirmed(reports)) role_ = ElectionRole::elected;
-  } else if (highest != higher_reports.end() && highest->is_running) {
+  } else if (highest != higher_reports.end() && !highest->is_empty) {
     return mirror_member(highest->name);
   } else if (highest != higher_reports.end()) {
     wait_reason_ = highest->name + " has more WAL, but its PostgreSQL cannot start";

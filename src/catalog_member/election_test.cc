@@ -47,5 +47,31 @@ TEST(ElectionTest, MemberRemainsCaughtUpOnlyIfItsCopyLeavesAPosition) {
   EXPECT_FALSE(election.get_status().is_caught_up);
 }
 
+TEST(ElectionTest, ForcedMemberStillYieldsToMoreWal) {
+  for (const int64_t peer_lsn : {8, 16}) {
+    const MemberList members{1, 0, {"a", "b", "c"}};
+    Election election("a", 1, {1, members}, 1);
+    election.force_quorum();
+    for (int round = 0; round < 10 && election.get_order().kind != OrderKind::lead; ++round) {
+      election.record_server_state({.order_id = election.get_order().id,
+                                    .progress = OrderProgress::done,
+                                    .is_running = true,
+                                    .is_verified = true,
+                                    .position = {1, 8}});
+      election.record_saved_state(election.get_durable_state());
+      answer_with_status(election, {.name = "b",
+                                    .term = election.get_status().term,
+                                    .members = members,
+                                    .vote = "a",
+                                    .is_saved = true,
+                                    .has_learned_term = true,
+                                    .is_running = true,
+                                    .is_fenced = true,
+                                    .position = {1, peer_lsn}});
+    }
+    EXPECT_EQ(election.get_order().kind == OrderKind::lead, peer_lsn == 8);
+  }
+}
+
 }  // namespace
 }  // namespace fta::catalog_member

@@ -45,6 +45,12 @@ const NodeConfig* Members::find_node(std::string_view name) const {
   return found == node_lists_.front().end() ? nullptr : &*found;
 }
 
+http::ClientRequest Members::make_request(const NodeConfig& node, const std::string& path) const {
+  return {.method = "POST",
+          .url = get_url(node, kSupervisorPort) + path,
+          .headers = {{"Authorization", "Bearer " + secrets_.supervisor_token}, {"Idempotency-Key", "repeatable"}}};
+}
+
 std::string Members::get_url(const NodeConfig& node, MemberPortOffset offset) const {
   return (has_tls() ? "https://" : "http://") + format_address(node.host, node.port + offset);
 }

@@ -57,13 +57,11 @@ class Members {
   const NodeConfig* find_node(std::string_view name) const;
   std::string get_url(const NodeConfig& node, MemberPortOffset offset) const;
 
+  http::ClientRequest make_request(const NodeConfig& node, const std::string& path) const;
+
   template <class Output>
   Result<Output> call(const NodeConfig& node, const std::string& path, const json::value& body = {}) const {
-    return client_.send_json<Output>(
-        {.method = "POST",
-         .url = get_url(node, kSupervisorPort) + path,
-         .headers = {{"Authorization", "Bearer " + secrets_.supervisor_token}, {"Idempotency-Key", "repeatable"}}},
-        body);
+    return client_.send_json<Output>(make_request(node, path), body);
   }
 
   // Calls all supervisors in parallel. Returns the outputs of those that answered in time, by name.

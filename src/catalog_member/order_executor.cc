@@ -7,7 +7,7 @@
 
 #include "catalog_member/copy_origin.h"
 #include "catalog_member/upstream.h"
-#include "catalog_member/wal_directory.h"
+#include "catalog_member/wal_transfer.h"
 #include "common/clock.h"
 
 namespace fta::catalog_member {
@@ -149,6 +149,16 @@ Status OrderExecutor::mirror_member() {
   FTA_TRY(fence_server());
   if (state_.server.is_empty)
     return make_error(ErrorCode::unavailable, "an empty member cannot mirror {}", source.name);
+  for (const ElectionStatus& peer : runner_.update_election(std::mem_fn(&Election::list_live_peers))) {
+    if (peer.name != source.name || peer.is_running) continue;
+    spdlog::info("copying the WAL files of {}, whose PostgreSQL cannot start", source.name);
+    FTA_TRY(postgresql_.kill_server());
+    const Status status = fetch_wal_files(members_, source, postgresql_.get_wal_path(), state_.server.position);
+    FTA_TRY(fence_server());
+    FTA_TRY(status);
+    // If it has reached that member, there is a new order.
+    return make_error(ErrorCode::unavailable, "{} has more WAL, but not all of it can be replayed", source.name);
+  }
   const auto connection = FTA_TRY(connect_as_superuser(members_, source));
   const UpstreamHistory history = FTA_TRY(read_upstream_history(*connection, FTA_TRY(postgresql_.get_system_id())));
   if (!history.contains_position(state_.server.position)) {

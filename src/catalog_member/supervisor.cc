@@ -7,6 +7,7 @@
 #include "catalog_member/member_process.h"
 #include "catalog_member/order_executor.h"
 #include "catalog_member/server_log.h"
+#include "catalog_member/wal_transfer.h"
 #include "catalog_server/liveness.h"
 #include "catalog_server/server.h"
 #include "http/server.h"
@@ -115,6 +116,11 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
   if (path == "/election") {
     return exchange.respond_json(runner_->exchange_messages(FTA_TRY(parse_json<ElectionEnvelope>(body))));
   }
+  const std::filesystem::path wal_directory = directory_.get_path(Postgresql::kDataDirectory) + "/pg_wal";
+  if (path == "/wal-files") {
+    return exchange.respond_json(FTA_TRY(list_wal_files_after(wal_directory, FTA_TRY(parse_json<WalPosition>(body)))));
+  }
+  if (path == "/wal-file") return exchange.send_response({200, {}, FTA_TRY(read_wal_file(wal_directory, body))});
   if (path == "/switchover") {
     FTA_TRY(runner_->update_election(std::mem_fn(&Election::request_switchover)));
   } else if (path == "/members") {

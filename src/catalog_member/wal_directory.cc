@@ -14,7 +14,6 @@ namespace {
 
 constexpr size_t kTimelineLength = 8;
 constexpr size_t kSegmentNameLength = 24;
-constexpr uint64_t kSegmentBytes = 16 << 20;
 constexpr uint64_t kPageBytes = 8192;
 constexpr uint64_t kLongPageHeaderBytes = 40;  // Of a segment's first page.
 
@@ -72,13 +71,7 @@ bool is_segment_name(std::string_view name) {
 
 bool is_history_name(std::string_view name) { return name.ends_with(".history"); }
 
-std::string format_history_name(int64_t timeline) { return fmt::format("{:08X}.history", timeline); }
-
 int64_t parse_timeline(const std::string& name) { return std::stoll(name.substr(0, kTimelineLength), nullptr, 16); }
-
-std::string format_segment_name(uint64_t timeline, uint64_t lsn) {
-  return fmt::format("{:08X}{:08X}{:08X}", timeline, lsn >> 32, (lsn & 0xffffffff) / kSegmentBytes);
-}
 
 // A timeline's first segment repeats its parent's up to the fork, and takes precedence over it. Returns true if `name`
 // is such a segment, its transfer stopped before the fork, and the parent's segment exists.
@@ -120,6 +113,12 @@ Result<std::vector<std::string>> list_unreached_timeline_files(const std::filesy
 }
 
 }  // namespace
+
+std::string format_history_name(int64_t timeline) { return fmt::format("{:08X}.history", timeline); }
+
+std::string format_segment_name(uint64_t timeline, uint64_t lsn) {
+  return fmt::format("{:08X}{:08X}{:08X}", timeline, lsn >> 32, (lsn & 0xffffffff) / kSegmentBytes);
+}
 
 std::vector<WalPosition> parse_timeline_history(const std::string& text) {
   std::vector<WalPosition> forks;

@@ -8,6 +8,11 @@
 
 namespace fta::catalog_member {
 
+constexpr uint64_t kSegmentBytes = 16 << 20;
+
+std::string format_history_name(int64_t timeline);
+std::string format_segment_name(uint64_t timeline, uint64_t lsn);
+
 // Returns where a timeline left each of its ancestors, from the content of its history file.
 std::vector<WalPosition> parse_timeline_history(const std::string& text);
 

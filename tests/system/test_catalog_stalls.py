@@ -16,11 +16,9 @@ from harness import wait_until
 
 
 def corrupt_control_file(catalog, name):
-    """Returns a function that repairs it."""
     path = catalog.get_data_directory(name) / "postgresql/global/pg_control"
     content = path.read_bytes()
     path.write_bytes(content[:100] + bytes(byte ^ 255 for byte in content[100:110]) + content[110:])
-    return lambda: path.write_bytes(content)
 
 
 def start_blocked_clone(catalog, name, primary):
@@ -41,19 +39,15 @@ def test_member_that_cannot_start_does_not_block_the_election_and_is_rebuilt(cat
     catalog.check_recovery()
 
 
-def test_member_that_cannot_start_blocks_the_election_if_only_it_has_a_commit(catalog):
+def test_member_that_cannot_start_supplies_its_wal_if_only_it_has_a_commit(catalog):
     catalog.age_disks("old")
     catalog.kill(catalog.get_roles()[2])
     catalog.insert_rows(1)
     primary, standby, _ = catalog.get_roles()
     catalog.kill_all()
     catalog.replace_disk(primary, "old")
-    repair_control_file = corrupt_control_file(catalog, standby)
+    corrupt_control_file(catalog, standby)
     catalog.start(*MEMBERS)
-    wait_until(lambda: any(f"{standby} has more WAL" in node["detail"]
-                           for node in catalog.get_nodes("catalog", True)))
-    catalog.check_no_primary()
-    repair_control_file()
     catalog.check_recovery()
 
 
