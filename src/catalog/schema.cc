@@ -39,7 +39,21 @@ BEGIN
   UPDATE schema_version SET migration_count = {migration_count}, functions_crc32c = {functions_crc32c};
 END $script$)";
 
+const std::string& get_functions() {
+  static const std::string functions = fmt::format("{}", fmt::join(kFunctions, "\n"));
+  return functions;
+}
+
+std::string format_is_current() {
+  return fmt::format("migration_count > {0} OR (migration_count, functions_crc32c) = ({0}, {1})",
+                     std::size(kMigrations), compute_crc32c(get_functions()));
+}
+
 }  // namespace
+
+std::string make_schema_check() {
+  return fmt::format("SELECT to_json({}) FROM public.schema_version", format_is_current());
+}
 
 Result<std::string> make_migration_script(const ClusterConfig& config) {
   if (config.cluster_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
@@ -51,14 +65,10 @@ Result<std::string> make_migration_script(const ClusterConfig& config) {
     migrations += fmt::format("IF installed.migration_count < {} THEN EXECUTE $migration${}$migration$; END IF;\n",
                               ++migration_count, migration);
   }
-  const std::string functions = fmt::format("{}", fmt::join(kFunctions, "\n"));
-  const uint32_t functions_crc32c = compute_crc32c(functions);
-  return fmt::format(
-      kScript, fmt::arg("migrations", migrations), fmt::arg("functions", functions),
-      fmt::arg("is_current", fmt::format("migration_count > {} OR (migration_count, functions_crc32c) = ({}, {})",
-                                         migration_count, migration_count, functions_crc32c)),
-      fmt::arg("cluster_id", config.cluster_id), fmt::arg("tape_copies", config.settings.tape_copies),
-      fmt::arg("migration_count", migration_count), fmt::arg("functions_crc32c", functions_crc32c));
+  return fmt::format(kScript, fmt::arg("migrations", migrations), fmt::arg("functions", get_functions()),
+                     fmt::arg("is_current", format_is_current()), fmt::arg("cluster_id", config.cluster_id),
+                     fmt::arg("tape_copies", config.settings.tape_copies), fmt::arg("migration_count", migration_count),
+                     fmt::arg("functions_crc32c", compute_crc32c(get_functions())));
 }
 
 }  // namespace fta::catalog

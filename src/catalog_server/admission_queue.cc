@@ -49,7 +49,7 @@ double get_batch_interval_s(Lane lane, size_t queued_call_count, size_t last_cal
 }
 
 WorkClass classify_call(const Call& call) {
-  if (call.lane == Lane::control) return WorkClass::control;
+  if (call.lane == Lane::control || call.lane == Lane::unreplicated) return WorkClass::control;
   const bool is_long = call.lane == Lane::bulk || call.lane == Lane::utility;
   return call.user.empty() && !is_long ? WorkClass::node : WorkClass::shared;
 }

@@ -28,9 +28,9 @@ struct Call {
 
 // In the order of priority.
 enum class WorkClass {
-  control,    // Sessions and leases.
+  control,    // Sessions, leases, and the scheduler leader's tick.
   split,      // A part of a batch that failed or met a lock.
-  node,       // Drives, buffer nodes and the scheduler.
+  node,       // The other work of drives and nodes.
   lock_wait,  // One batched call that has met a lock.
   shared,     // Users, and the cluster's own bulk work, in fair shares.
 };

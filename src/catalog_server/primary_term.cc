@@ -21,6 +21,11 @@ constexpr int64_t kMaxReplayLagBytes = 8 << 20;
 // The least lag counts, so that a member that is catching up, or is paused, slows nobody.
 constexpr const char* kReplayLagSql = "SELECT coalesce(min(flush_lsn - replay_lsn), 0) FROM pg_stat_get_wal_senders()";
 
+// Nobody is served until the migration has its locks, for which it waits one second.
+constexpr const char* kEndLongTransactionsSql = R"(
+SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+WHERE datname = 'fta' AND backend_type = 'client backend' AND xact_start < now() - interval '1 s')";
+
 // Returns a BeginTerm. The end of a term is its timeline's switch point, not the first LSN of the next term: a
 // restored catalog writes WAL in between.
 constexpr const char* kHistorySql = R"(
@@ -53,9 +58,21 @@ PrimaryTerm::~PrimaryTerm() {
   extension.swap(extension_);
 }
 
-Status PrimaryTerm::begin() {
+Status PrimaryTerm::migrate_schema() {
+  const auto is_current = call_function("", catalog::Lane::utility, catalog::make_schema_check(), kOwnCallTimeoutS);
+  const bool is_empty = !is_current && is_current.error().code == ErrorCode::internal;
+  if (!is_empty && FTA_TRY(is_current) == json::value(true)) return {};
   const std::string script = FTA_TRY(catalog::make_migration_script(options_.config));
-  FTA_TRY(call_function("", catalog::Lane::utility, script, catalog::kUtilityTimeoutS));
+  is_migrating_ = true;
+  const auto outcome = call_function("", catalog::Lane::utility, script, catalog::kUtilityTimeoutS);
+  is_migrating_ = false;
+  if (outcome) return {};
+  FTA_TRY(query_as_superuser(kEndLongTransactionsSql));
+  return tl::unexpected(outcome.error());
+}
+
+Status PrimaryTerm::begin() {
+  FTA_TRY(migrate_schema());
   auto request = FTA_TRY(query_as_superuser(kHistorySql).and_then(parse_json<BeginTerm>));
   request.term_id = term_id_;
   const std::vector<std::string> read_only_functions = FTA_TRY(call(request, kOwnCallTimeoutS));

@@ -35,6 +35,7 @@ class PrimaryTerm final : public ExtensionHost {
                         std::string_view body);
   void remove_client(const std::shared_ptr<const Client>& client);
 
+  bool is_migrating() const { return is_migrating_; }
   const std::string& get_term_id() const { return term_id_; }
   Dispatcher& get_dispatcher() { return dispatcher_; }
 
@@ -45,6 +46,7 @@ class PrimaryTerm final : public ExtensionHost {
  private:
   using ClientSet = std::set<std::weak_ptr<const Client>, std::owner_less<>>;
 
+  Status migrate_schema();
   void handle_call(const std::shared_ptr<const Client>& client, catalog::MessageHeader& header, std::string_view body);
   void send_answer(const Client& client, int64_t call_id, int64_t lsn, const Result<std::string_view>& response) const;
   void observe_commit(const std::string& function, std::span<const std::string> topics);
@@ -54,6 +56,7 @@ class PrimaryTerm final : public ExtensionHost {
 
   const ServerOptions& options_;
   const std::string term_id_;
+  std::atomic<bool> is_migrating_ = false;
   std::unique_ptr<catalog::Connection> superuser_connection_;  // For begin, and then for check_replay_lag.
 
   std::mutex clients_mutex_;

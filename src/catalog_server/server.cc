@@ -17,6 +17,7 @@ using catalog::MessageKind;
 
 constexpr double kProgressIntervalS = 0.25;
 constexpr int kLoggedRefusalInterval = 100;
+constexpr double kBeginDurationS = 10;  // After that, a term that has not begun counts as stalled.
 constexpr double kMinBeginRetryDelayS = 0.005;
 constexpr double kMaxBeginRetryDelayS = 0.5;
 
@@ -113,6 +114,7 @@ void Server::set_role(const MemberRole& role) {
   if (std::exchange(primary_term_, primary_term) != primary_term) {
     if (term_) std::exchange(term_, nullptr)->request_stop();
     is_serving_ = false;
+    begin_due_at_s_ = get_monotonic_s() + kBeginDurationS;
     role_changed_.notify_all();
   }
   if (term_) term_->get_dispatcher().set_member_count(members_.size());
@@ -166,9 +168,16 @@ Status Server::serve_term(const std::stop_token& stop) {
   return status;
 }
 
+double Server::get_term_progress_at_s() {
+  const double now_s = get_monotonic_s();
+  const std::lock_guard lock(role_mutex_);
+  if (is_serving_) return term_->get_dispatcher().get_progress_at_s();
+  if (primary_term_ == 0 || (term_ && term_->is_migrating())) begin_due_at_s_ = now_s + kBeginDurationS;
+  return std::min(now_s, begin_due_at_s_);
+}
+
 void Server::record_progress(int thread_index) {
-  const auto term = get_serving_term();
-  progress_at_s_.at(thread_index) = term ? term->get_dispatcher().get_progress_at_s() : get_monotonic_s();
+  progress_at_s_.at(thread_index) = get_term_progress_at_s();
   loop_.schedule(kProgressIntervalS, std::bind_front(&Server::record_progress, this, thread_index), thread_index);
 }
 

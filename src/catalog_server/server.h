@@ -25,8 +25,8 @@ class Server {
   // Does not wait for PostgreSQL or for a client. A role that has not changed costs nothing.
   void set_role(const MemberRole& role);
 
-  // Returns for how long a network thread has not run or, while this server takes calls, nothing has committed. It
-  // takes no lock.
+  // Returns for how long a network thread has not run or, on the primary, nothing has committed or the start of the
+  // term is overdue. It takes no lock.
   double get_stall_s() const;
 
  private:
@@ -34,6 +34,7 @@ class Server {
   static constexpr int kNetworkThreadCount = 3;
 
   explicit Server(ServerOptions options);
+  double get_term_progress_at_s();
   void record_progress(int thread_index);
   void run_terms(const std::stop_token& stop);
   Status serve_term(const std::stop_token& stop);
@@ -52,6 +53,7 @@ class Server {
   std::vector<catalog::ServerAddress> members_;
   std::shared_ptr<PrimaryTerm> term_;
   bool is_serving_ = false;  // term_ has begun.
+  double begin_due_at_s_ = 0;
 
   std::mutex clients_mutex_;
   catalog::ServerStatus status_;  // As last announced.

@@ -27,7 +27,7 @@ def test_only_a_new_primary_replaces_the_functions(cluster):
     assert get_functions_checksum(cluster) != 0
 
 
-def test_replacement_of_the_functions_is_repeated_until_a_reader_has_ended(cluster):
+def test_replacement_of_the_functions_behind_a_reader_lets_writes_pass(cluster):
     simulate_other_version(cluster)
     primary = cluster.wait_for_leader("catalog")
     with contextlib.ExitStack() as stack:
@@ -35,11 +35,19 @@ def test_replacement_of_the_functions_is_repeated_until_a_reader_has_ended(clust
             reader = stack.enter_context(contextlib.closing(cluster.connect_to_catalog(name)))
             reader.cursor().execute("BEGIN; LOCK public.files IN ACCESS SHARE MODE")
         cluster.kill(primary)
-        successor = cluster.wait_for_leader("catalog", primary)
-        wait_until(lambda: "lock timeout" in cluster.read_log(successor), description="the DROP's timeout")
-        assert get_functions_checksum(cluster) == 0
+        cluster.write_file("/file", b"content")
+        assert get_functions_checksum(cluster) != 0
+
+
+def test_primary_resigns_if_its_server_cannot_begin_its_term(cluster):
+    primary = cluster.wait_for_leader("catalog")
+    successor = min(set(cluster.get_node_names("catalog")) - {primary})
+    port = cluster.query_catalog("SHOW port", name=successor)[0][0]
+    cluster.query_catalog("ALTER TABLE public.terms ADD CHECK (current_setting('port') <> %s)", port)
+    wait_until(lambda: cluster.run_fta("cluster", "switchover", successor, check=False).returncode == 0)
+    wait_until(lambda: "cannot begin its term" in cluster.read_log(successor))
+    cluster.wait_for_leader("catalog", successor)
     cluster.write_file("/file", b"content")
-    assert get_functions_checksum(cluster) != 0
 
 
 def test_catalog_starts_after_its_limits_are_lowered(make_cluster):
