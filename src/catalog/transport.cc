@@ -58,7 +58,8 @@ Result<std::string> Transport::execute_with_retries(const MessageHeader& header,
 // Waits for `delay_s` and a session, or for a new session, and then sends the call once.
 Result<std::string> Transport::attempt_call(MessageHeader header, const std::string& request, double delay_s,
                                             double deadline_s, const std::stop_token& stop) {
-  Attempt attempt;
+  const auto shared_attempt = std::make_shared<Attempt>();
+  Attempt& attempt = *shared_attempt;
   const std::stop_callback wake_on_stop(stop, [&] {
     const std::lock_guard lock(mutex_);
     attempt.changed.notify_one();
@@ -69,7 +70,7 @@ Result<std::string> Transport::attempt_call(MessageHeader header, const std::str
     attempt.changed.wait_for(lock, Seconds(time_s - get_monotonic_s()), [&] { return has_ended() || condition(); });
   };
   header.call_id = ++last_call_id_;
-  const auto entry = attempts_.emplace(header.call_id, &attempt).first;
+  const auto entry = attempts_.emplace(header.call_id, shared_attempt).first;
   if (delay_s > 0) {
     wait_until(get_monotonic_s() + delay_s, [&, first_count = session_count_] { return session_count_ > first_count; });
   }
@@ -178,7 +179,7 @@ void Transport::handle_message(MemberLink& link, MessageHeader& header, std::str
   }
   Result<std::string> outcome = std::string(body);
   if (header.error_code) outcome = make_error(*header.error_code, "{}", body);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (header.call_id == opening_call_id_) {
     finish_opening(outcome.and_then(parse_response).map([](const json::value&) {}));
   }
@@ -186,8 +187,10 @@ void Transport::handle_message(MemberLink& link, MessageHeader& header, std::str
   if (session_ && header.lsn > (position_.term_id == term_id_ ? position_.lsn : 0)) position_ = {term_id_, header.lsn};
   const auto entry = attempts_.find(header.call_id);
   if (entry == attempts_.end() || entry->second->outcome) return;
-  entry->second->outcome = std::move(outcome);
-  entry->second->changed.notify_one();
+  const std::shared_ptr<Attempt> attempt = entry->second;
+  attempt->outcome = std::move(outcome);
+  lock.unlock();  // Or the caller would wake only to wait for it.
+  attempt->changed.notify_one();
 }
 
 Subscription Transport::subscribe(const std::string& topic, PushCallback callback) {

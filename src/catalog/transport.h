@@ -61,7 +61,7 @@ class Transport final : MemberLink::Listener {
   int64_t session_count_ = 0;
   std::string problem_ = "no member has answered";  // Why there is no session.
   int64_t last_call_id_ = 0;
-  std::map<int64_t, Attempt*> attempts_;  // By call id.
+  std::map<int64_t, std::shared_ptr<Attempt>> attempts_;  // By call id.
   std::set<std::string> topics_;
   CatalogPosition position_;
   std::atomic<bool> is_shut_down_ = false;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
+#include <boost/asio/bind_executor.hpp>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -61,6 +62,37 @@ void configure_socket(int descriptor) {
   ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
 }
 
+// Runs handlers under a mutex. Unlike a strand, that lets a thread outside the loop start an operation itself.
+struct LockingExecutor {
+  Executor inner;
+  std::shared_ptr<std::recursive_mutex> mutex = std::make_shared<std::recursive_mutex>();
+
+  bool operator==(const LockingExecutor&) const = default;
+  asio::io_context& context() const { return inner.context(); }
+  void on_work_started() const {}  // The loop runs until it is stopped.
+  void on_work_finished() const {}
+
+  auto add_lock(auto handler) const {
+    return [mutex = mutex, handler = std::move(handler)]() mutable {
+      const std::lock_guard lock(*mutex);
+      handler();
+    };
+  }
+
+  void dispatch(auto handler, const auto& allocator) const { inner.dispatch(add_lock(std::move(handler)), allocator); }
+  void post(auto handler, const auto& allocator) const { inner.post(add_lock(std::move(handler)), allocator); }
+  void defer(auto handler, const auto& allocator) const { inner.defer(add_lock(std::move(handler)), allocator); }
+};
+
+// True unless this thread has just sent. A single message is written by its sender, which saves the latency of waking
+// the loop. A burst is left to the loop, which concatenates it.
+bool should_write_directly() {
+  constexpr double kBurstGapS = 100e-6;
+  thread_local double sent_at_s = 0;
+  const double now_s = get_monotonic_s();
+  return now_s > std::exchange(sent_at_s, now_s) + kBurstGapS;
+}
+
 // Its pending operations own it.
 template <class Socket>
 class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_this<WebSocket<Socket>> {
@@ -95,6 +127,9 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
     unsent_.append(data);
     if (std::exchange(is_writing_, true)) return;
     lock.unlock();
+    if (!executor_.inner.running_in_this_thread() && should_write_directly()) {
+      if (const std::unique_lock stream_lock(*executor_.mutex, std::try_to_lock); stream_lock) return write_message();
+    }
     asio::post(executor_, [self = this->shared_from_this()] { self->write_message(); });
   }
 
@@ -113,10 +148,11 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
   // Returns a completion handler that runs `step`, or closes the connection after an error.
   template <class Step>
   auto continue_with(Step step) {
-    return [self = this->shared_from_this(), step](beast::error_code error, const auto&...) {
-      if (error) self->close(error.message());
-      if (self->handler_) step();
-    };
+    return asio::bind_executor(executor_,
+                               [self = this->shared_from_this(), step](beast::error_code error, const auto&...) {
+                                 if (error) self->close(error.message());
+                                 if (self->handler_) step();
+                               });
   }
 
   void set_timeout(double timeout_s) {
@@ -173,6 +209,7 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
   }
 
   void close(const std::string& reason) {
+    const std::lock_guard lock(*executor_.mutex);
     if (!handler_) return;
     beast::close_socket(beast::get_lowest_layer(stream_));
     timer_.cancel();
@@ -180,9 +217,9 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
   }
 
   beast::websocket::stream<Socket, false> stream_;
-  const Executor executor_ = stream_.get_executor();
-  Tcp::resolver resolver_{executor_};
-  asio::steady_timer timer_{executor_};
+  const LockingExecutor executor_{stream_.get_executor()};  // Guards the members before mutex_.
+  Tcp::resolver resolver_{executor_.inner};
+  asio::steady_timer timer_{executor_.inner};
   std::shared_ptr<ChannelHandler> handler_;  // Null once closed.
   std::string host_;
   beast::flat_buffer received_;

@@ -12,7 +12,7 @@ namespace fta::http {
 
 class ChannelEndpoint;
 
-// A handle of one connection. Thread-safe, and never blocks. It does nothing once the connection has closed.
+// A handle of one connection. Thread-safe, and never waits. It does nothing once the connection has closed.
 class Channel {
  public:
   Channel() = default;
