@@ -3,7 +3,7 @@
 
 quiet        PUT and HEAD latency of one client
 puts         PUTs a second from --client-count clients, half of them into one directory
-overload     the same, and then PUTs that arrive at one and at two times that rate, whatever their latency
+overload     the same, and then PUTs that arrive at one, two and one times that rate, whatever their latency
 polls        another user's PUT latency beside 200 clients that each poll a stage request of 20,000 files every second
 directories  the same beside 200 clients that create, move and delete directories
 bulk-delete  the same beside one delete of 100,000 files in distinct directories, and one directory MOVE
@@ -12,6 +12,7 @@ bulk-delete  the same beside one delete of 100,000 files in distinct directories
 import argparse
 import asyncio
 import concurrent.futures
+import contextlib
 import dataclasses
 import itertools
 import json
@@ -21,6 +22,8 @@ import resource
 import time
 import uuid
 from collections.abc import Awaitable, Callable, Sequence
+
+import psycopg2
 
 from http_session import Session, Target
 from local_cluster import BIN_DIRECTORY, Cluster, run_cluster
@@ -146,11 +149,20 @@ class Measures:
             return Target(cluster.read_description()["endpoints"], token)
         self.heavy, self.light = create_target("heavy"), create_target("light")
         self.client_count, self.duration_s = client_count, duration_s
+        self.catalog_parameters = cluster.get_catalog_parameters()
+
+    def count_tape_copies(self) -> int:
+        with contextlib.closing(psycopg2.connect(**self.catalog_parameters)) as connection:
+            (cursor := connection.cursor()).execute("SELECT sum(live_file_count) FROM public.tapes")
+            return int(cursor.fetchall()[0][0])
 
     def measure_rate(self, name: str, client_count: int, work: Callable[..., Awaitable[None]],
                      *arguments: object) -> float:
+        first_copy_count, start_s = self.count_tape_copies(), time.monotonic()
         latencies_s = start_clients(self.heavy, client_count, self.duration_s, work, *arguments)()
         print_latencies(name, latencies_s, self.duration_s)
+        copy_count = self.count_tape_copies() - first_copy_count
+        print(f"{name}_tape_copies_per_s {copy_count / (time.monotonic() - start_s):.1f}")
         return len(latencies_s) / self.duration_s
 
     def measure_fairness(self, name: str, client_count: int, work: Callable[..., Awaitable[None]],
@@ -169,7 +181,7 @@ class Measures:
 
     def measure_overload(self) -> None:
         rate_per_s = self.measure_puts()
-        for factor in (1, 2):
+        for factor in (1, 2, 1):  # The last shows how much of a change is due to the growing archive queue.
             self.measure_rate(f"offered_{factor}x", OVERLOAD_CLIENT_COUNT, put_new_files,
                               OVERLOAD_CLIENT_COUNT / (factor * rate_per_s))
 
