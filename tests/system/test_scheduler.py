@@ -177,12 +177,13 @@ def test_small_recall_passes_a_file_that_does_not_fit(cluster):
 
     archive_on_one_tape(cluster, {"/large": 9_900_000, "/small": 1000})
     request_id, paths = pin_new_files(cluster)
-    cluster.stage(["/large", "/small"])
+    recall_id = cluster.stage(["/large", "/small"])
     cluster.wait_for_locality(["/small"], ["DISK_AND_TAPE"])
     wait_until(lambda: not cluster.query_catalog("SELECT 1 FROM mounts"))
     mount_count = get_mount_count()
     time.sleep(3)  # Longer than a mount that finds no space.
     assert (get_mount_count(), cluster.get_locality("/large")) == (mount_count, "TAPE")
+    cluster.release(recall_id, ["/small"])  # Only a user's first pin may be this large.
     cluster.release(request_id, paths)
     cluster.wait_for_locality(["/large"], ["DISK_AND_TAPE"])
 
