@@ -21,7 +21,7 @@ Status SpaceLedger::reserve_bytes(SpaceClass space_class, int64_t reserved_bytes
   const int64_t available_bytes =
       (may_exceed_limit(space_class, reserved_bytes, total_bytes) ? get_free_bytes()
                                                                   : get_available_bytes(space_class)) -
-      (is_claimant ? 0 : claim.withheld_bytes);
+      (is_claimant || !can_satisfy_claim(space_class) ? 0 : claim.withheld_bytes);
 
   if (total_bytes - reserved_bytes > available_bytes) {
     const double lifetime_s = space_class == SpaceClass::repack ? kRepackClaimLifetimeS : kClaimLifetimeS;
@@ -77,6 +77,14 @@ int64_t SpaceLedger::get_max_file_bytes(SpaceClass space_class) const {
 
 int64_t SpaceLedger::get_max_oversize_bytes(SpaceClass space_class) const {
   return may_exceed_limit(space_class, 0, get_free_bytes()) ? get_free_bytes() : 0;
+}
+
+// False if the claim would not fit even after its class has released everything. Withholding space would then block the
+// smaller files until another class shrinks, which can itself depend on them.
+bool SpaceLedger::can_satisfy_claim(SpaceClass space_class) const {
+  const Account& account = get_account(space_class);
+  const bool is_oversize = account.claim.size > get_limit_bytes(space_class);
+  return account.claim.size <= account.held_bytes + (is_oversize ? get_free_bytes() : get_available_bytes(space_class));
 }
 
 bool SpaceLedger::may_exceed_limit(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes) const {

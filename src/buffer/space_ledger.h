@@ -67,6 +67,7 @@ class SpaceLedger {
     Claim claim;
   };
 
+  bool can_satisfy_claim(SpaceClass space_class) const;
   int64_t get_free_bytes() const { return capacity_bytes_ - get_total_held_bytes(); }
   // Whether a file of `total_bytes` is above the limit of its class, and the other files of the class are within it.
   bool may_exceed_limit(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes) const;

@@ -41,6 +41,16 @@ TEST(SpaceLedger, WithholdsRepackSpaceOnlyWhileTheRefusedFileIsRetried) {
   EXPECT_TRUE(ledger.reserve_bytes(repack, 0, 200, 1));
 }
 
+TEST(SpaceLedger, WithholdsNothingForAFileThatItsClassCannotMakeSpaceFor) {
+  SpaceLedger ledger(kCapacity, kFloors);
+  ASSERT_TRUE(ledger.reserve_bytes(recall, 0, 300, 0));
+  ASSERT_FALSE(ledger.reserve_bytes(recall, 0, 150, 0));
+  ledger.release_bytes(recall, 300);
+  ledger.set_repack_reserve(350);  // Leaves recall its floor of 70.
+  EXPECT_FALSE(ledger.reserve_bytes(recall, 0, 150, 1));
+  EXPECT_TRUE(ledger.reserve_bytes(recall, 0, 30, 1));
+}
+
 TEST(SpaceLedger, AdmitsOneFileBeyondTheLimitOfItsClass) {
   SpaceLedger ledger(kCapacity, kFloors);
   EXPECT_EQ(ledger.reserve_bytes(recall, 0, 1001, 0).error().code, ErrorCode::too_large);

@@ -96,9 +96,13 @@ bool is_blocked(const ClusterState& state, const std::vector<std::string>& block
 bool should_unblock_tape(const ClusterState& state, const std::vector<std::string>& blocked_users,
                          const TapeState& tape) {
   const auto queues = tape.is_repacking ? state.recall_queues.find(tape.tape_id) : state.recall_queues.end();
-  return queues != state.recall_queues.end() && std::ranges::any_of(queues->second, [&](const QueueSummary& queue) {
-           return !queue.user.empty() && !can_serve_queue(state, blocked_users, queue);
-         });
+  if (queues == state.recall_queues.end()) return false;
+  // The reports omit the recall space that a node withholds for a larger file, so a late repack does not rely on it.
+  const bool is_late = get_time_left_s(state, get_deadline_at_s(state, tape)) <= get_repack_latency_s(state, 0);
+  return std::ranges::any_of(queues->second, [&](const QueueSummary& queue) {
+    return !queue.user.empty() && (!can_serve_queue(state, blocked_users, queue) ||
+                                   (is_late && state.buffer.can_store_file(queue.min_file_bytes, true)));
+  });
 }
 
 std::vector<std::string> select_blocked_users(const ClusterState& state) {

@@ -136,6 +136,13 @@ TEST_F(ReclaimDeadlineTest, ReadsTheJobsOfABlockedUserOnlyForARepack) {
   EXPECT_THAT(decide_mounts().stopped_mount_ids, IsEmpty());
 }
 
+TEST_F(ReclaimDeadlineTest, ReadsTheJobsOfAnyUserIntoTheRepackSpaceOnceARepackIsLate) {
+  add_drives(2);
+  add_scratch_tapes(10);
+  const TapeId tape_id = add_repack(910, "a");
+  EXPECT_THAT(decide_mounts().unblocked_tape_ids, ElementsAre(tape_id));
+}
+
 TEST_F(ReclaimDeadlineTest, PredictsAMissAtOnceOnlyIfAllDrivesAreTooFew) {
   add_drives(4);
   add_scratch_tapes(100);
