@@ -54,5 +54,7 @@ of 8.4 (measured with 90%), and refused 89,146 puts.
 ## Not done
 
 A pool that is already without space for any repack needs a tape: freeing one through the buffer would leave files with
-fewer copies than required. Repack does not take the ingest floor either, so deferred repairs that fill its buffer space
-stall a full pool. Both end in the alarm.
+fewer copies than required. It ends in the alarm.
+
+[repack-cost.md](repack-cost.md) continues this entry: it replaces several of these constants, and fixes the stall of a
+full pool whose deferred repairs fill the repack space.
