@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <ctime>
+#include <fstream>
+#include <sstream>
 
 #include "buffer/transfer_check.h"
 
@@ -10,6 +12,21 @@ namespace fta::buffer {
 namespace {
 
 constexpr double kUpdateIntervalS = 0.5;
+
+// See NodeTotals. Empty without /proc.
+std::vector<int64_t> read_interface_bytes() {
+  constexpr size_t kSentBytesIndex = 8;
+  std::vector<int64_t> byte_counts;
+  std::ifstream table("/proc/net/dev");
+  for (std::string line, name; std::getline(table, line);) {
+    std::istringstream row(line);
+    std::getline(row >> std::ws, name, ':');
+    const std::vector<int64_t> fields(std::istream_iterator<int64_t>{row}, {});
+    if (name != "lo" && fields.size() > kSentBytesIndex)
+      byte_counts.insert(byte_counts.end(), {fields[0], fields[kSentBytesIndex]});
+  }
+  return byte_counts;
+}
 
 std::string format_alarm(const Verdict& verdict) {
   const char* cause = verdict.cause == Slowness::network ? "network"
@@ -51,6 +68,7 @@ void HealthMonitor::update_verdict(const std::stop_token& stop) {
   stalled_s_ += get_monotonic_s() - due_at_s;
   const WaitMeter::Totals syncs = local_.syncs.get_totals();
   const NodeTotals totals{.traffic_bytes = local_.counters.buffer_read_bytes + local_.counters.buffer_written_bytes,
+                          .interface_bytes = read_interface_bytes(),
                           .disk_wait_s = local_.disk_waits.get_totals().wait_s,
                           .sync_s = syncs.wait_s,
                           .sync_count = syncs.finished_count,

@@ -22,7 +22,7 @@ constexpr double kLateResponseS = 0.05;      // The next probe follows after kMi
 constexpr size_t kReportedResponseRank = 2;  // The third longest sample, so that a single pause does not count.
 constexpr double kMinReportedWaitS = 0.1;
 constexpr double kIdlePeerLifetimeS = 10;
-// When all nodes answer late, the timeout grows to this multiple of their response time, within the other factor.
+// For a node that has been answering late, the timeout grows to this multiple of that time, within the other factor.
 constexpr double kResponseTimeoutFactor = 10;
 constexpr double kMaxTimeoutGrowth = 4;
 
@@ -96,7 +96,6 @@ void Prober::start_due_probes() {
   FTA_FAULT_POINT("peers.before_probe");
   const std::lock_guard lock(mutex_);
   update_observed_nodes();
-  const double timeout_s = compute_probe_timeout();
   for (auto& [url, peer] : peers_) {
     for (StreamWatch* watch : peer.watches) {
       if (watch->stop_.stop_requested() || !watch->should_abandon_ || !watch->should_abandon_()) continue;
@@ -106,7 +105,8 @@ void Prober::start_due_probes() {
     if (peer.is_unreachable && !options_.is_member(url)) peer.is_unreachable = false;
     if (!is_probe_due(peer)) continue;
     peer.is_probing = true;
-    tasks_.start_task(std::bind_front(&Prober::send_probe, this, url, take_probe_request(peer), timeout_s));
+    tasks_.start_task(
+        std::bind_front(&Prober::send_probe, this, url, take_probe_request(peer), compute_probe_timeout(peer)));
   }
   std::erase_if(peers_, [cutoff_s = get_monotonic_s() - kIdlePeerLifetimeS](const auto& entry) {
     const Peer& peer = entry.second;
@@ -151,14 +151,9 @@ ProbeRequest Prober::take_probe_request(Peer& peer) const {
   return request;
 }
 
-double Prober::compute_probe_timeout() const {
-  std::vector<double> responses_s;
-  for (const auto& [url, peer] : peers_) {
-    if (peer.measures) responses_s.push_back(peer.responses_s.front());
-  }
-  if (responses_s.size() < 2) return options_.timeout_s;
-  std::ranges::sort(responses_s);
-  return std::clamp(kResponseTimeoutFactor * responses_s[(responses_s.size() - 1) / 2], options_.timeout_s,
+double Prober::compute_probe_timeout(const Peer& peer) const {
+  if (peer.is_unreachable) return options_.timeout_s;
+  return std::clamp(kResponseTimeoutFactor * std::ranges::max(peer.responses_s), options_.timeout_s,
                     kMaxTimeoutGrowth * options_.timeout_s);
 }
 

@@ -119,7 +119,7 @@ class Prober {
   void update_observed_nodes();
   static bool is_probe_due(const Peer& peer);
   ProbeRequest take_probe_request(Peer& peer) const;
-  double compute_probe_timeout() const;
+  double compute_probe_timeout(const Peer& peer) const;
   static void set_unreachable(const std::string& url, Peer& peer, const Error& error);
   bool is_unreachable(const std::string& url) const;
 

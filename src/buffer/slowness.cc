@@ -1,7 +1,7 @@
 #include "buffer/slowness.h"
 
 #include <algorithm>
-#include <vector>
+#include <functional>
 
 namespace fta::buffer {
 namespace {
@@ -16,6 +16,7 @@ constexpr double kMinStalledFraction = 0.1;
 // Latency that comes with this much more CPU time than the references use is the result of load.
 constexpr double kBusyCpuFactor = 2;
 constexpr double kBusyCpuMarginCores = 0.1;
+constexpr double kMinBusyTrafficFraction = 0.2;  // Of sufficient_bytes_per_s.
 
 constexpr double kSaturatedFraction = 0.8;  // Of the time, in which some transfer waits for this node.
 constexpr double kTestRateFactor = 2;
@@ -29,10 +30,10 @@ constexpr double kMaxPassLifetimeS = 300;
 
 // The upper median of the references that have the measure.
 template <class Measure>
-std::optional<double> compute_median(std::span<const NodeMeasures> references, Measure NodeMeasures::*measure) {
+std::optional<double> compute_median(std::span<const NodeMeasures> references, const Measure& measure) {
   std::vector<double> values;
   for (const NodeMeasures& reference : references) {
-    if (const std::optional<double> value = reference.*measure) values.push_back(*value);
+    if (const std::optional<double> value = std::invoke(measure, reference)) values.push_back(*value);
   }
   if (values.size() < kMinOpinionCount) return std::nullopt;
   std::ranges::sort(values);
@@ -45,6 +46,20 @@ bool are_references_stalled(std::span<const NodeMeasures> references) {
                  references,
                  [](const NodeMeasures& reference) { return reference.stalled_fraction > kMinStalledFraction; }) >
          std::ssize(references);
+}
+
+// The load on the resource that `cause` names. Drives and clients on the node's machine share its link.
+double get_traffic(Slowness cause, const NodeMeasures& measures) {
+  return std::max(measures.traffic_bytes_per_s, cause == Slowness::network ? measures.network_bytes_per_s : 0);
+}
+
+// Not the sum, because bonds, VLANs and tunnels count a byte on several interfaces.
+int64_t get_largest_increase(const std::vector<int64_t>& earlier, const std::vector<int64_t>& later) {
+  int64_t increase = 0;
+  for (size_t index = 0; index < later.size() && earlier.size() == later.size(); ++index) {
+    increase = std::max(increase, later[index] - earlier[index]);
+  }
+  return increase;
 }
 
 // A busy node gives a test only a share, but its traffic shows what it can do.
@@ -72,9 +87,12 @@ void SlownessDetector::update_verdict(const NodeTotals& totals, std::span<const 
   const double window_s = now_s - first.taken_at_s;
   if (window_s < kWindowS) return;
 
-  measures_ = {.traffic_bytes_per_s = static_cast<double>(totals.traffic_bytes - first.totals.traffic_bytes) / window_s,
-               .cpu_cores = (totals.cpu_s - first.totals.cpu_s) / window_s,
-               .stalled_fraction = (totals.stalled_s - first.totals.stalled_s) / window_s};
+  measures_ = {
+      .traffic_bytes_per_s = static_cast<double>(totals.traffic_bytes - first.totals.traffic_bytes) / window_s,
+      .network_bytes_per_s =
+          static_cast<double>(get_largest_increase(first.totals.interface_bytes, totals.interface_bytes)) / window_s,
+      .cpu_cores = (totals.cpu_s - first.totals.cpu_s) / window_s,
+      .stalled_fraction = (totals.stalled_s - first.totals.stalled_s) / window_s};
   if (totals.sync_s > first.totals.sync_s) {
     measures_.sync_s = (totals.sync_s - first.totals.sync_s) /
                        std::max(static_cast<double>(totals.sync_count - first.totals.sync_count), 1.0);
@@ -93,10 +111,11 @@ void SlownessDetector::update_verdict(const NodeTotals& totals, std::span<const 
   // Waits alone prove nothing: the link of the waiting node can be the slow one. They only start the tests.
   const bool is_disk_saturated = totals.disk_wait_s - first.totals.disk_wait_s > kSaturatedFraction * window_s;
   const bool is_saturated = is_disk_saturated || peer_wait_s_ - first.peer_wait_s > kSaturatedFraction * window_s;
+  const Slowness cause = is_stalled ? Slowness::process : is_disk_saturated ? Slowness::disk : Slowness::network;
   if (!test_due_at_s_ && is_saturated && !are_references_stalled(references) &&
-      measures_.traffic_bytes_per_s < get_suspicious_rate(now_s)) {
+      get_traffic(cause, measures_) < get_suspicious_rate(now_s)) {
     test_due_at_s_ = now_s;
-    suspected_cause_ = is_stalled ? Slowness::process : is_disk_saturated ? Slowness::disk : Slowness::network;
+    suspected_cause_ = cause;
   }
 }
 
@@ -110,12 +129,10 @@ void SlownessDetector::update_symptom(LatencySymptom& symptom, Slowness cause, s
   const double latency_s = (measures_.*symptom.measure).value_or(0);
   const std::optional<double> reference_s = compute_median(references, symptom.measure);
   const double limit_s = std::max(symptom.min_latency_s, kLatencyFactor * reference_s.value_or(0));
-  const bool is_busy =
-      measures_.cpu_cores >
-      kBusyCpuFactor * compute_median(references, &NodeMeasures::cpu_cores).value_or(0) + kBusyCpuMarginCores;
   const bool has_verdict = symptom.verdict.cause != Slowness::none;
-  if (has_verdict ? latency_s > limit_s / 2
-                  : latency_s > limit_s && reference_s && !is_busy && !are_references_stalled(references)) {
+  if (has_verdict
+          ? latency_s > limit_s / 2
+          : latency_s > limit_s && reference_s && !is_busy(cause, references) && !are_references_stalled(references)) {
     symptom.first_seen_at_s = symptom.first_seen_at_s.value_or(now_s);
     symptom.last_seen_at_s = now_s;
     if (has_verdict || now_s < *symptom.first_seen_at_s + symptom.persistence_s) return;
@@ -125,6 +142,16 @@ void SlownessDetector::update_symptom(LatencySymptom& symptom, Slowness cause, s
     symptom.first_seen_at_s.reset();
     if (now_s > symptom.last_seen_at_s + kLatencyRecoveryS) symptom.verdict = {};
   }
+}
+
+// A link or a disk that carries much traffic has long queues. Only a transfer test can tell whether it is also slow.
+bool SlownessDetector::is_busy(Slowness cause, std::span<const NodeMeasures> references) const {
+  const double reference_cores = compute_median(references, &NodeMeasures::cpu_cores).value_or(0);
+  if (measures_.cpu_cores > kBusyCpuFactor * reference_cores + kBusyCpuMarginCores) return true;
+  const double reference_traffic = compute_median(references, std::bind_front(get_traffic, cause)).value_or(0);
+  return cause != Slowness::process &&
+         get_traffic(cause, measures_) >
+             std::max(reference_traffic / kCapacityFactor, kMinBusyTrafficFraction * sufficient_bytes_per_s_);
 }
 
 // After a passed test, another one is worth its cost only if the traffic has halved, or is low enough for a failure.
@@ -140,7 +167,7 @@ void SlownessDetector::apply_test_result(const ProbeRequest& probe, double now_s
     control_ = *probe.control;
     control_at_s_ = now_s;
   }
-  const TransferRates rates{probe.test_bytes_per_s.value_or(0), measures_.traffic_bytes_per_s};
+  const TransferRates rates{probe.test_bytes_per_s.value_or(0), get_traffic(suspected_cause_, measures_)};
   const bool has_verdict = transfer_verdict_.cause != Slowness::none;
   const double min_capacity = get_capacity(control_) / (has_verdict ? kRecoveredCapacityFactor : kCapacityFactor);
   if (get_capacity(rates) >= std::min(min_capacity, sufficient_bytes_per_s_) ||

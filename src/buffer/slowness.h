@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "common/fields.h"
 #include "common/ids.h"
@@ -22,9 +23,10 @@ struct NodeMeasures {
   std::optional<double> response_s;  // The lowest that its observers report.
   std::optional<double> sync_s;      // The mean time to make a replica durable.
   double traffic_bytes_per_s = 0;    // Of its replicas, read and written.
+  double network_bytes_per_s = 0;    // Of its whole machine, in the busier direction.
   double cpu_cores = 0;
   double stalled_fraction = 0;  // Of the time, in which the process did not run.
-  FTA_FIELDS(NodeMeasures, response_s, sync_s, traffic_bytes_per_s, cpu_cores, stalled_fraction)
+  FTA_FIELDS(NodeMeasures, response_s, sync_s, traffic_bytes_per_s, network_bytes_per_s, cpu_cores, stalled_fraction)
 };
 
 struct TransferRates {
@@ -54,7 +56,8 @@ struct ProbeAnswer {
 // The node's own totals since its start.
 struct NodeTotals {
   int64_t traffic_bytes = 0;
-  double disk_wait_s = 0;  // Of large transfers.
+  std::vector<int64_t> interface_bytes;  // One for each direction of each network interface of the machine.
+  double disk_wait_s = 0;                // Of large transfers.
   double sync_s = 0;
   int64_t sync_count = 0;
   double cpu_s = 0;
@@ -106,6 +109,7 @@ class SlownessDetector {
 
   void update_symptom(LatencySymptom& symptom, Slowness cause, std::span<const NodeMeasures> references,
                       double now_s) const;
+  bool is_busy(Slowness cause, std::span<const NodeMeasures> references) const;
   double get_suspicious_rate(double now_s) const;
   void apply_test_result(const ProbeRequest& probe, double now_s);
 

@@ -16,6 +16,7 @@ class SlownessTest : public testing::Test {
     for (int step = 0; step < duration_s / kStepS; ++step) {
       now_s += kStepS;
       totals.traffic_bytes += static_cast<int64_t>(rates.traffic_bytes_per_s * kStepS);
+      totals.interface_bytes[1] += static_cast<int64_t>(network_bytes_per_s * kStepS);
       totals.disk_wait_s += disk_wait_fraction * kStepS;
       totals.cpu_s += cpu_cores * kStepS;
       totals.stalled_s += stalled_fraction * kStepS;
@@ -41,6 +42,7 @@ class SlownessTest : public testing::Test {
 
   std::array<double, 2> responses_s = {0.001, 0.001};
   double sync_s = 0.002;
+  double network_bytes_per_s = 0;
   double cpu_cores = 0.05;
   double stalled_fraction = 0;
   double wait_fraction = 0;
@@ -50,7 +52,7 @@ class SlownessTest : public testing::Test {
   NodeMeasures reference{.response_s = 0.001, .sync_s = 0.002, .cpu_cores = 0.05};
 
   SlownessDetector detector{200e6};
-  NodeTotals totals;
+  NodeTotals totals{.interface_bytes = {0, 0}};
   double now_s = 0;
   bool was_slow = false;
   int control_count = 0;
@@ -105,6 +107,17 @@ TEST_F(SlownessTest, IgnoresANodeThatIsBusierThanTheOthers) {
   simulate_interval(60);
   EXPECT_FALSE(was_slow);
   EXPECT_EQ(control_count, 1);
+}
+
+TEST_F(SlownessTest, TrafficOfOtherProcessesExplainsASlowLinkButNotASlowDisk) {
+  responses_s = {0.3, 0.3};
+  network_bytes_per_s = 150e6;
+  wait_fraction = 1;
+  rates = {11e6, 2e6};
+  simulate_interval(60);
+  EXPECT_FALSE(was_slow);
+  disk_wait_fraction = 1;
+  EXPECT_EQ(simulate_interval(4), Slowness::disk);
 }
 
 TEST_F(SlownessTest, FindsSlowSyncsButIgnoresASingleOne) {
