@@ -299,7 +299,8 @@ class Benchmark:
                 retry_count += sum(report["retry_counts"].values())
                 put_count = report["operations"]["put"]["count"]
                 cluster.run_fta("rm", *(f"/stream/{50 + index}" for index in range(put_count)))
-                while json.loads(cluster.run_fta("status", "--json"))["buffer"]["used_bytes"] > 2 * 50 * size:
+                # The files that are read can be cached on all three nodes.
+                while json.loads(cluster.run_fta("status", "--json"))["buffer"]["used_bytes"] > 3 * 50 * size:
                     time.sleep(0.1)
                 wait_for_discards(self.directory)
             for stalled_count, values in rates.items():
