@@ -10,6 +10,8 @@ namespace fta::buffer {
 namespace {
 
 constexpr int kWindowRangesPerStream = 2;
+// While the consumer's next range is missing, so that one stream's retransmission timeout does not stop the others.
+constexpr int kStalledWindowRangesPerStream = 6;
 constexpr double kHoldRenewalIntervalS = 0.5;
 
 constexpr double kMinRangeDurationS = 0.02;  // Faster sources count as equal.
@@ -54,7 +56,11 @@ Result<std::string_view> ParallelReader::read() {
   if (!range) return tl::unexpected(range.error());
   current_range_ = std::move(*range);
   fetched_ranges_.erase(next_read_index_++);
-  window_moved_.notify_one();
+  if (fetched_ranges_.contains(next_read_index_)) {
+    window_moved_.notify_one();
+  } else {
+    window_moved_.notify_all();
+  }
   return current_range_;
 }
 
@@ -67,7 +73,9 @@ void ParallelReader::add_streams() {
 
 void ParallelReader::fetch_ranges(const std::stop_token& stop) {
   const auto is_window_open = [&] {
-    return next_fetch_index_ < std::min(range_count_, next_read_index_ + kWindowRangesPerStream * std::ssize(streams_));
+    const int ranges_per_stream =
+        fetched_ranges_.contains(next_read_index_) ? kWindowRangesPerStream : kStalledWindowRangesPerStream;
+    return next_fetch_index_ < std::min(range_count_, next_read_index_ + ranges_per_stream * std::ssize(streams_));
   };
   std::unique_lock lock(mutex_);
   while (window_moved_.wait(lock, stop, is_window_open) && !stop.stop_requested()) {

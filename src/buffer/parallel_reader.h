@@ -14,9 +14,9 @@
 
 namespace fta::buffer {
 
-// It starts with one stream, and adds streams while its consumer has to wait. A stream needs memory for two ranges.
-// Each range goes to the replica that is expected to deliver it first, and moves to another one if it is late. The
-// blocks are verified on their nodes, but the file's Adler-32 is left to the consumer.
+// It starts with one stream, and adds streams while its consumer has to wait. A stream needs memory for up to six
+// ranges. Each range goes to the replica that is expected to deliver it first, and moves to another one if it is late.
+// The blocks are verified on their nodes, but the file's Adler-32 is left to the consumer.
 class ParallelReader final : public ReplicaReader {
  public:
   static constexpr int64_t kRangeBytes = 8 * kBlockPayloadBytes;

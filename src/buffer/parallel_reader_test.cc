@@ -89,12 +89,12 @@ TEST_F(ParallelReaderTest, FailsIfAllReplicasDo) {
   EXPECT_EQ(http::get_error_code(read_content(Behavior::failing)), ErrorCode::corrupt);
 }
 
-TEST_F(ParallelReaderTest, ReadsAtMostTwoRangesPerStreamAhead) {
+TEST_F(ParallelReaderTest, ReadsAtMostSixRangesPerStreamAhead) {
   nodes[1].weight = INFINITY;  // No range is opened twice.
   ParallelReader reader = open_reader();
   for (int index = 0; index < 10; ++index) ASSERT_TRUE(reader.read());
   sleep_for(0.3);
-  EXPECT_LE(nodes[0].range_count, 10 + 2 * 4);
+  EXPECT_LE(nodes[0].range_count, 10 + 6 * 4);
 }
 
 }  // namespace

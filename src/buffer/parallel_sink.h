@@ -13,7 +13,8 @@
 namespace fta::buffer {
 
 inline constexpr int64_t kSinkRangeBytes = 1 << 20;
-inline constexpr int64_t kSinkWindowBytes = 24 * kSinkRangeBytes;  // From the first range that has not arrived.
+// From the first range that has not arrived. The other streams fill it while that one waits for a retransmission.
+inline constexpr int64_t kSinkWindowBytes = 64 * kSinkRangeBytes;
 
 // The sending side.
 class ParallelSink final : public ReplicaSink {
@@ -30,7 +31,7 @@ class ParallelSink final : public ReplicaSink {
   Result<FileRecord> finish() override;
 
  private:
-  static constexpr size_t kStreamCount = 8;
+  static constexpr size_t kStreamCount = 6;
 
   Status start_range();
   void send_range(int64_t offset, std::string data);

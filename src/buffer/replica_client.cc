@@ -18,7 +18,7 @@ using catalog::NodeInfo;
 using catalog::ReplicaLocation;
 
 constexpr int64_t kMinParallelReadBytes = 8 * ParallelReader::kRangeBytes;
-constexpr int kMaxExtraStreamCount = 48;  // Per process, at 4 MiB each.
+constexpr int kMaxExtraStreamCount = 28;  // Per process: enough for four drives. Each takes 4 to 12 MiB.
 // In a larger cluster that is full, a list of nodes for each refusal would overload the catalog.
 constexpr size_t kMaxRefreshedNodeCount = 32;
 constexpr size_t kPreferredPeerCount = 8;

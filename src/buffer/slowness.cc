@@ -17,6 +17,7 @@ constexpr double kMinStalledFraction = 0.1;
 constexpr double kBusyCpuFactor = 2;
 constexpr double kBusyCpuMarginCores = 0.1;
 constexpr double kMinBusyTrafficFraction = 0.2;  // Of sufficient_bytes_per_s.
+constexpr double kResponseMemoryS = 12;          // How long observers still report the late answers of a busy link.
 
 constexpr double kSaturatedFraction = 0.8;  // Of the time, in which some transfer waits for this node.
 constexpr double kTestRateFactor = 2;
@@ -104,6 +105,7 @@ void SlownessDetector::update_verdict(const NodeTotals& totals, std::span<const 
     measures_.response_s = get_response_s(*std::ranges::min_element(observations_, {}, get_response_s));
   }
 
+  if (has_much_traffic(Slowness::network)) link_busy_until_s_ = now_s + kResponseMemoryS;
   const bool is_stalled = measures_.stalled_fraction > kMinStalledFraction;
   update_symptom(response_, is_stalled ? Slowness::process : Slowness::network, references, now_s);
   update_symptom(sync_, is_stalled ? Slowness::process : Slowness::disk, references, now_s);
@@ -130,9 +132,9 @@ void SlownessDetector::update_symptom(LatencySymptom& symptom, Slowness cause, s
   const std::optional<double> reference_s = compute_median(references, symptom.measure);
   const double limit_s = std::max(symptom.min_latency_s, kLatencyFactor * reference_s.value_or(0));
   const bool has_verdict = symptom.verdict.cause != Slowness::none;
-  if (has_verdict
-          ? latency_s > limit_s / 2
-          : latency_s > limit_s && reference_s && !is_busy(cause, references) && !are_references_stalled(references)) {
+  if (has_verdict ? latency_s > limit_s / 2
+                  : latency_s > limit_s && reference_s && !is_busy(cause, references, now_s) &&
+                        !are_references_stalled(references)) {
     symptom.first_seen_at_s = symptom.first_seen_at_s.value_or(now_s);
     symptom.last_seen_at_s = now_s;
     if (has_verdict || now_s < *symptom.first_seen_at_s + symptom.persistence_s) return;
@@ -145,13 +147,15 @@ void SlownessDetector::update_symptom(LatencySymptom& symptom, Slowness cause, s
 }
 
 // A link or a disk that carries much traffic has long queues. Only a transfer test can tell whether it is also slow.
-bool SlownessDetector::is_busy(Slowness cause, std::span<const NodeMeasures> references) const {
+bool SlownessDetector::is_busy(Slowness cause, std::span<const NodeMeasures> references, double now_s) const {
   const double reference_cores = compute_median(references, &NodeMeasures::cpu_cores).value_or(0);
   if (measures_.cpu_cores > kBusyCpuFactor * reference_cores + kBusyCpuMarginCores) return true;
-  const double reference_traffic = compute_median(references, std::bind_front(get_traffic, cause)).value_or(0);
-  return cause != Slowness::process &&
-         get_traffic(cause, measures_) >
-             std::max(reference_traffic / kCapacityFactor, kMinBusyTrafficFraction * sufficient_bytes_per_s_);
+  if (cause == Slowness::network) return now_s < link_busy_until_s_;
+  return cause == Slowness::disk && has_much_traffic(cause);
+}
+
+bool SlownessDetector::has_much_traffic(Slowness cause) const {
+  return get_traffic(cause, measures_) > kMinBusyTrafficFraction * sufficient_bytes_per_s_;
 }
 
 // After a passed test, another one is worth its cost only if the traffic has halved, or is low enough for a failure.

@@ -109,7 +109,8 @@ class SlownessDetector {
 
   void update_symptom(LatencySymptom& symptom, Slowness cause, std::span<const NodeMeasures> references,
                       double now_s) const;
-  bool is_busy(Slowness cause, std::span<const NodeMeasures> references) const;
+  bool is_busy(Slowness cause, std::span<const NodeMeasures> references, double now_s) const;
+  bool has_much_traffic(Slowness cause) const;
   double get_suspicious_rate(double now_s) const;
   void apply_test_result(const ProbeRequest& probe, double now_s);
 
@@ -118,6 +119,7 @@ class SlownessDetector {
   double peer_wait_s_ = 0;
   std::deque<Sample> samples_;
   NodeMeasures measures_;
+  double link_busy_until_s_ = 0;
 
   LatencySymptom response_{"an answer", &NodeMeasures::response_s, 0.05, 1.5};
   // Longer than the window of the samples, so that one slow sync is not enough.

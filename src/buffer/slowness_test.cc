@@ -120,6 +120,16 @@ TEST_F(SlownessTest, TrafficOfOtherProcessesExplainsASlowLinkButNotASlowDisk) {
   EXPECT_EQ(simulate_interval(4), Slowness::disk);
 }
 
+TEST_F(SlownessTest, IgnoresLateAnswersThatAreReportedAfterTheTrafficHasEnded) {
+  responses_s = {0.3, 0.3};
+  network_bytes_per_s = 150e6;
+  simulate_interval(10);
+  network_bytes_per_s = 0;
+  simulate_interval(10);
+  EXPECT_FALSE(was_slow);
+  EXPECT_EQ(simulate_interval(10), Slowness::network);
+}
+
 TEST_F(SlownessTest, FindsSlowSyncsButIgnoresASingleOne) {
   simulate_interval(5);
   sync_s = 1;
