@@ -1,5 +1,9 @@
 #include "http/channel.h"
 
+#ifdef __SANITIZE_THREAD__
+#define BOOST_ASIO_DISABLE_FENCED_BLOCK  // ThreadSanitizer does not support fences. Mutexes order all handlers here.
+#endif
+
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
