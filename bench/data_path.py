@@ -147,8 +147,8 @@ class Benchmark:
                               **read_options)
         hot_file = {"path": "/hot", "file_bytes": "1GB"}
         self.run_streams(target, put_streams=1, put_count=1, **hot_file)
-        for _ in range(2):
-            self.run_streams(target, existing_count=1, get_streams=STREAM_COUNT, duration_s=0.1, **hot_file)
+        for _ in range(2):  # Long enough for FTA to finish its additional copy of the file.
+            self.run_streams(target, existing_count=1, get_streams=STREAM_COUNT, duration_s=3, **hot_file)
         self.measure_transfer(f"{name}.get_cache", target, pids, existing_count=1, get_streams=stream_count,
                               duration_s=2, **hot_file)
 

@@ -41,7 +41,20 @@ Result<FileRecord> ReplicaReplacement::copy_with_retries() {
     if (survivor_outcome_.wait_for(Seconds(kRetryDelayS)) == std::future_status::ready) break;
   }
   FTA_TRY(survivor_outcome_.get());
+  FTA_TRY(refresh_candidates());
   return copy_survivor();
+}
+
+// The list of nodes and the probes both lag behind the restart of the failed node, so a refusal needs current ones.
+Status ReplicaReplacement::refresh_candidates() {
+  const node::NodeContext& context = router_.get_context();
+  FTA_TRY(context.membership.refresh_nodes(context.config.settings.catalog_wait_s));
+  const auto list = context.membership.get_nodes();
+  if (const catalog::NodeInfo* node = find_node(*list, request_.failed_node_id);
+      node != nullptr && accepts_replicas(*node)) {
+    router_.get_prober().wait_until_reachable({node->url}, context.config.settings.peer_timeout_s);
+  }
+  return {};
 }
 
 // A node that was only unavailable gets another chance, because it may have restarted.

@@ -30,6 +30,7 @@ class ReplicaReplacement {
  private:
   Result<FileRecord> copy_with_retries();
   Result<FileRecord> copy_survivor();
+  Status refresh_candidates();
   void record_failure(NodeId node_id, const Error& error);
 
   ReplicaRouter& router_;
