@@ -64,6 +64,34 @@ class Catalog:
         self.wait_for_service()
         self.cluster.run_fta("cluster", {"kill": "start", "pause": "resume"}[command], name)
 
+    def cut_off_primary(self) -> None:
+        """Needs root. The member runs as another user, by which nftables recognizes its packets."""
+        name, config_path = "catalog-2", self.cluster.directory / "ftad.json"
+        config = json.loads(config_path.read_text())
+        if config["settings"]["catalog_user"] != "nobody":
+            config["settings"]["catalog_user"] = "nobody"
+            config_path.write_text(json.dumps(config))
+            self.cluster.run_fta("cluster", "kill", name)
+            subprocess.run(["chown", "-R", "nobody", self.cluster.directory / name], check=True)
+            self.cluster.run_fta("cluster", "start", name)
+        self.list_verified_members()
+        self.cluster.run_fta("cluster", "switchover", name)
+        self.list_verified_members()
+        port = next(node["port"] for node in config["cluster"]["nodes"] if node["name"] == name)
+        ports, table = f"{port}-{port + 4}", f"table ip fta_cut_off_{port}"
+        subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""{table} {{ chain output {{
+            type filter hook output priority 0
+            meta skuid nobody tcp sport != {ports} tcp dport != {ports} drop
+            meta skuid != nobody tcp dport {ports} drop
+            }}; }}""")
+        try:
+            time.sleep(FAULT_DURATION_S)
+            self.wait_for_service()
+            if self.cluster.get_leader("catalog")["name"] == name:
+                raise RuntimeError(f"{name} was not cut off")
+        finally:
+            subprocess.run(["nft", "delete", *table.split()], check=True)
+
     def restart_all_members(self) -> None:
         primary, *standbys = self.list_verified_members()
         for name in [*standbys, primary]:
@@ -84,6 +112,7 @@ class Catalog:
 SCENARIOS: dict[str, tuple[int, float, Callable[[Catalog], None]]] = {
     "kill-primary": (3, 1.5, lambda catalog: catalog.fail_member(0, "kill")),
     "pause-primary": (3, 1.5, lambda catalog: catalog.fail_member(0, "pause")),
+    "cut-off-primary": (3, 1.5, Catalog.cut_off_primary),
     "kill-standby": (3, 0.3, lambda catalog: catalog.fail_member(1, "kill")),
     "pause-standby": (3, 0.3, lambda catalog: catalog.fail_member(1, "pause")),
     "rolling-restart": (3, 0.5, Catalog.restart_all_members),

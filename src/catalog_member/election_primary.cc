@@ -5,7 +5,7 @@
 
 namespace fta::catalog_member {
 
-constexpr double kResignedS = 2;  // For this long, a primary that has resigned leaves the election to the others.
+constexpr double kResignedS = 10;  // For this long, a primary that has resigned leaves the election to the others.
 
 Order Election::advance_primary() {
   wait_reason_.clear();

@@ -39,7 +39,7 @@ Status fetch_wal_files(const Members& members, const NodeConfig& source, const f
     http::ClientRequest request = members.make_request(source, "/wal-file");
     request.body = name;
     http::Response response = FTA_TRY(members.get_client().send(request));
-    if (!response.is_success())
+    if (!response.is_success() || (!name.ends_with(".history") && response.body.size() != kSegmentBytes))
       return make_error(ErrorCode::unavailable, "{} lacks the WAL file {}", source.name, name);
     // The source's disk may be damaged.
     if (const size_t length = position.lsn % kSegmentBytes; length > 0 && name.ends_with(own_name.substr(8))) {
