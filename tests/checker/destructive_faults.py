@@ -12,7 +12,7 @@ from final_checks import LABEL_BYTES
 from history import wait_until
 from injector import Injector
 from member_damage import STRUCTURES, change_byte_under_member, damage_stopped_member
-from node_state import is_catalog_redundant
+from node_state import is_recovered
 from simulated_cluster import LIBRARIES, NODE_HOSTS, SimulatedCluster
 from storage import flip_bit, list_replica_paths, restore_snapshot, take_snapshot
 from tape_truncation import OLD_COPY_SCOPES, restore_copy_after_truncations
@@ -111,11 +111,14 @@ def wait_until_repaired(injector: Injector) -> str | None:
     """Returns None once every file has its full redundancy again, or else what was last missing."""
     cluster = injector.cluster
     evidence: object = None
+    pending = cluster.list_nodes("catalog")
 
     def are_members_current() -> bool:
+        """Each must recover once. Transient faults can leave no moment at which all have."""
         nonlocal evidence
-        evidence = details = [cluster.describe_node(node)["detail"] for node in cluster.list_nodes("catalog")]
-        return is_catalog_redundant(details)
+        evidence = members = [member for member in map(cluster.describe_node, pending) if not is_recovered(member)]
+        pending[:] = [member["name"] for member in members]
+        return not pending
 
     def is_audit_clean() -> bool:
         nonlocal evidence
