@@ -109,9 +109,10 @@ def test_standby_whose_wal_is_gone_is_cloned_again(catalog):
     wait_until(has_recycled_wal)
     catalog.kill(name)
     catalog.replace_disk(name, "old")
+    log_length = len(catalog.read_log(name))
     catalog.start(name)
     catalog.check_recovery()
-    assert "discarding the data" in catalog.read_log(name)
+    assert "] cloning " in catalog.read_log(name)[log_length:]  # After a stall, or after a failed rewind.
 
 
 def test_incomplete_clone_that_starts_without_a_primary_is_cloned_again(catalog):
