@@ -1,5 +1,7 @@
 # Lease expiry under a slow catalog
 
+This rule has been replaced by [lease time in the catalog server](liveness.md).
+
 ## Problem
 
 In the [run on 220 workers](scale-out.md), a worker and the catalog primary were killed together, and the worker's leases had

@@ -1,0 +1,67 @@
+# Liveness in the catalog server
+
+## Problem
+
+Every heartbeat, node list and idle poll was a replicated transaction. 22 idle nodes made 500 a second. 500 cost the
+primary 2 cores and 670 kB/s of WAL, although their intervals had been stretched to fit: a node list was then 31 s old
+and a mount order waited 1.25 s. On one 8-core VM, 500 nodes did not even start: after 120 s (three runs) or 300 s (one)
+some were still not ready, and the logs of one run show most of them retrying their registration.
+
+## Roofline
+
+An idle node needs two heartbeats a second and no transaction. Between machines, one small message in and out is some
+20 µs of kernel time (an estimate), so 500 nodes need 0.02 cores. The 16 transactions a second that remain are the
+leader's timers and slow polls and the server's own probes. Their number does not depend on the node count. Each writes
+about 170 bytes of WAL. The measured 0.21 cores include them, the WAL senders (0.04) and the supervisor (0.04).
+
+## Steps
+
+`bench/many_nodes.py`, 500 nodes on one 8-core VM.
+
+| Step | Cores of the idle primary, with its server |
+|---|---|
+| Heartbeats, reports and the node list in memory; wake-ups | 0.385 |
+| Unchanged reports are omitted | 0.325, 0.353 |
+| Heartbeats leave on a common 50 ms grid | 0.212, 0.216, 0.205 |
+
+**The first guess, that decoding the reports was the cost, was mostly wrong.** A heartbeat took 250 µs in a flat profile,
+and still 210 µs without its report. Each one woke a sleeping thread with cold caches, among 500 other processes. Random
+jitter, added against thundering herds, had maximized that. In groups of 50 they share the wake-ups. The grid needs only
+roughly synchronized clocks, and without them nothing but this gain is lost.
+
+The remaining changes were made together, before 500 nodes could start, and have no figure of their own.
+
+## Decisions
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| How SQL functions see reports | Status and listings get them in their request. Pins and `explain` read a checkpoint, which counters need anyway to outlive a node and its primary | An unlogged table: it is empty after a promotion, and standbys can neither verify it nor plan the functions that read it |
+| The slow poll for lost wake-ups | One query a second for all nodes, whose result is returned with the heartbeats | A poll per node every 5 s: 17 kB/s of WAL at 500 nodes, over the target by itself |
+| Versions of the node list | Committed, and assigned by their one reader | In memory: after a failover 2,000 nodes would fetch 3 million rows. A counter row would serialize registrations across their commits |
+| Buffer reports for placement | 32 per heartbeat, in a sweep | All changes: 4 million rows a second at 2,000 nodes. The 32 oldest changes: when all reports keep changing, a node always gets those of the same heartbeat phase |
+| Wake-ups for notices | At most 200 a second in all, oldest first | Unpaced: each archived file would cause two polls in a large cluster |
+| Wake-ups for claims | None | A write mount with an empty queue ends within two flush times, so an idle cluster makes no claim. During ingest a job commits every few milliseconds, so a wake-up would precede every claim and save none |
+| Takeover by a standby scheduler | After half a lease | A whole lease: leases restart with the primary, so the 3 s would follow the election and leave no margin to 4 s |
+
+A review found a flaw in the committed versions: a restore can undo one that running nodes have seen, and issue it again.
+Each answer now carries a checksum of the resulting list, and a node that differs reloads it.
+
+## Lease time
+
+The [earlier rule](lease-expiry.md) restarted all leases after a slow answer of the catalog, and 210 live nodes expired
+nevertheless in a failover on 8 cores. The server sees each arrival, so it can tell the cases apart: dead nodes are silent,
+whereas overloaded ones are late. Lease time slows to a fifth while heartbeats arrive late or most nodes are silent, and
+stops while none arrives. Stopping it during an overload too would keep a dead node's mounts for as long as that lasts.
+
+## Other costs that were quadratic
+
+- Each tape server scanned its whole library: 25 million rows at the start of 1,000 servers with 50,000 tapes. They now share
+  a scan through a lock file. Dividing the tapes among the servers would leave those of a dead server unscanned.
+- The leader's view compared each drive with an array of all live nodes, and summed all reports, 25 times a second.
+- Each upload ranked all buffer nodes, so every gateway kept a connection to every other.
+
+## A machine that is cut off
+
+The first trials had PUTs but no recalls. The standby took over in 2.6 s, yet the first new mount came only after 11.7 and
+12.1 s, while archiving went on at its full rate: the running write mounts sufficed. With recalls in the load, it follows the
+takeover by 0.04 to 0.07 s. In one such trial without recalls, 0d23ab8 expired 17 live nodes.
