@@ -44,8 +44,8 @@ struct Tuning {
   double repack_start_priority = 0.35;  // Repack starts when it needs this fraction of the time left.
   double repack_priority_factor = 0.05;   // The priority of reclaim work that is just on schedule.
   double reclaim_pace_priority = 0.6;     // That of the drives which an even rate up to the deadline needs.
-  double guarantee_start_urgency = 0.5;   // Reclaim that needs this fraction of all drive time starts to pass users.
-  double guarantee_full_urgency = 0.75;   // From this fraction on it passes them on every drive.
+  double guarantee_start_urgency = 0.4;   // Reclaim that needs this fraction of all drive time starts to pass users.
+  double guarantee_full_urgency = 0.65;   // From this fraction on it passes them on every drive.
   double max_tape_urgency = 0.6;          // A tape takes writes until its repack needs this fraction of the time left.
   double max_repack_tape_urgency = 0.22;  // Lower, because a tape of rewrites holds more datasets that can be deleted.
   double repack_horizon_cycles = 1.5;     // Like write_horizon_cycles.
