@@ -247,7 +247,10 @@ Status OrderExecutor::rewind_copy(const NodeConfig& source, catalog::Connection&
   // The WAL after the fork was never committed.
   const auto later_fork = std::ranges::upper_bound(history.forks, state_.server.position);
   FTA_TRY(abandon_copy(later_fork == history.forks.begin() ? WalPosition() : *std::prev(later_fork)));
-  if (checkpoint_timeline != std::to_string(timeline)) return {};
+  if (checkpoint_timeline != std::to_string(timeline)) {
+    spdlog::info("it cannot be rewound, because it has no checkpoint on timeline {}", timeline);
+    return {};
+  }
   FTA_TRY(run_copy_program(postgresql_.make_rewind_command(source)));
   if (!read_upstream_history(connection, "")) return abandon_copy({});
   // It must be verified again, but keeps most of its own pages, so it remains a witness for the primary.

@@ -17,6 +17,11 @@ constexpr int kAlarmFailureCount = 10;
 constexpr PassOptions kPeriodicPass{.thread_count = 1, .duty_cycle = 0.05};
 constexpr PassOptions kUrgentPass{.thread_count = 2};
 
+// Removes the name of the other member.
+std::string get_difference(const std::string& reason) {
+  return reason.starts_with("it differs from") ? reason.substr(reason.find_first_of(":,")) : "";
+}
+
 }  // namespace
 
 Verifier::Verifier(VerifierOptions options)
@@ -109,6 +114,7 @@ std::optional<PassPlan> Verifier::plan_pass() {
   CopyOrigin record = read_copy_origin(options_.data_directory);
   if (record.owner != options_.name) {
     const bool is_rewound = record.owner.empty();  // A rewind keeps most pages, so a verdict of damage still holds.
+    if (!is_rewound) replaced_difference_ = get_difference(state_.damage);
     state_ = {
         .copy_status = state_.copy_status, .is_primary = state_.is_primary, .damage = is_rewound ? state_.damage : ""};
     verified_at_s_.reset();
@@ -151,11 +157,20 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
   if (!outcome) {
     record_failure(outcome.error());
     sleep_for(kVerifiedPollIntervalS, stop);
+  } else if (outcome->verdict == Verdict::damaged && is_repeated_difference(outcome->reason)) {
+    record_outcome({.verdict = Verdict::intact, .shared_damage = outcome->reason}, started_at_s);
   } else if (outcome->verdict == Verdict::damaged) {
     record_damage(outcome->reason);
   } else {
     record_outcome(*outcome, started_at_s);
   }
+}
+
+// Damage that all members share can show different rows on a primary, which trusts a page's all-visible flag. Each
+// clone would then be discarded in turn as soon as it led.
+bool Verifier::is_repeated_difference(const std::string& reason) const {
+  const std::lock_guard lock(mutex_);
+  return state_.is_primary && !replaced_difference_.empty() && replaced_difference_ == get_difference(reason);
 }
 
 void Verifier::record_failure(const Error& error) {

@@ -41,6 +41,7 @@ class Verifier {
   void watch_peers();
   void verify_if_due(const std::stop_token& stop);
   std::optional<PassPlan> plan_pass();
+  bool is_repeated_difference(const std::string& reason) const;
   void record_failure(const Error& error);
   void record_outcome(const PassOutcome& outcome, double started_at_s);
 
@@ -52,6 +53,7 @@ class Verifier {
   PeerStates peer_states_;
   DisputedIds disputed_ids_;
   std::optional<double> verified_at_s_;
+  std::string replaced_difference_;  // How the previous copy differed from the others, if it was cloned for that.
   double damaged_at_s_ = 0;
   int failed_pass_count_ = 0;
   double periodic_pass_at_s_ = 0;
