@@ -37,6 +37,7 @@ def get_ages(cluster):
 
 @pytest.mark.settings(catalog_members=1, backup_nodes=1, backup_interval_s=INTERVAL_S)
 def test_base_backup_that_fails_late_is_logged_and_alarmed_until_one_succeeds(cluster):
+    wait_until(lambda: get_ages(cluster).get("backup-0") is not None, description="the first base backup")
     # A base backup starts with a checkpoint. The attempt that fails has run for longer than the retry interval.
     [checkpointer_pid] = signal_processes(cluster, ["catalog-0"], "checkpointer", signal.SIGSTOP)
     try:
