@@ -91,6 +91,29 @@ a placeholder for an absent directory covers everything in it. Three rolled-back
 Checking the absent paths in one snapshot, without placeholders, would not be linearizable: a PUT to one of them could be
 acknowledged after the check, and a later GET still read a file whose delete has not committed.
 
+## New WAL segments
+
+Later, with three members on 8 cores, a purge still raised the PUT p99 from 15 to 113 ms while half the cores idled. Samples of
+the wait events showed `SyncRep`. A purge fills a 16 MiB segment about every second, and until old ones are recycled, the
+primary and each standby fill the next with zeros while all commits wait. PUT p99 during the purge of 500,000 files against
+quiet, in ms, one run each:
+
+| | On disk | In RAM |
+|---|---|---|
+| 0d23ab8 | 59 against 25 | 144 against 12 |
+| `wal_init_zero = on` | 74 against 36 | 124 against 7 |
+| `wal_init_zero = off` (chosen) | 19 against 15 | 23 against 17 |
+
+A sync of a sparse segment also allocates blocks. One client's median PUT on disk took 18.2, 18.0 and 14.8 ms, against 15.3,
+16.1 and 16.9. Creating segments ahead in the supervisor would avoid both costs. It was not built, because it would write
+into a directory that PostgreSQL and the election both interpret.
+
+## Two lists at a time
+
+The second record of each name made a listed path about twice as costly, so two long lists now run at once. 500,000 paths take
+4.4 to 6.1 s, against 4.9 to 5.4 s on 0d23ab8. With one at a time, a million had taken 19 s against 8. The price is latency on 8
+shared cores: the PUT p99 during the requests is 95 to 125 ms, against 215 to 249 on 0d23ab8, and 56 in one run in RAM with one list.
+
 ## What remains
 
 - **A primary with four cores** has a GET p99 of 1.8 to 2.1 times the quiet value until the purge ends.

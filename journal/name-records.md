@@ -57,6 +57,7 @@ depth 4, with no standby and no tape copies. The right column includes the other
 is within the noise, for twice the pages, so it was dropped. An upload into an existing directory now walks its path
 twice, not three times; that was not measured by itself. The deletes of 5 million files have not been repeated. By these
 ratios the listed one, at 37 s before, is near or over its target of 60 s, and the directory's purge near its 300 s.
+[catalog-costs.md](catalog-costs.md) has what was recovered later.
 
 ## Paths beyond the limits
 

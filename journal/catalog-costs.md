@@ -1,0 +1,70 @@
+# The catalog's CPU time
+
+## Problem
+
+On 0d23ab8, PostgreSQL took 530 of the 700 CPU-seconds of `lab_day.py --load 4 --duration-s 120` on an 8-core VM, with
+`pg_stat_statements` on. That was 162,000 transactions and 405,000 plans. A tiny file's way from PUT to two tapes cost 2 ms of
+it. The targets were a third of the cluster's time, and twice the PUT rate.
+
+## Roofline
+
+One file needs two calls that its client waits for, and a share of two claims, two records and two polls for notices. It
+inserts 13 rows and 27 index entries, updates 3 rows and deletes 5, in 4.8 kB of WAL without page images. At the measured 2.5 µs
+for each such step, that is about 120 µs on the primary, and each standby repeats it. The rest is probes that check conditions.
+
+A transaction costs about 1.4 ms whatever it holds: 0.3 for the dispatch, 0.4 in WAL senders, receivers and replay, 0.4 in the
+catalog server, and the commit. The main job has 67 PUTs a second, so its calls seldom meet, and the 26,000 uploads, lookups and
+releases that clients wait for each pay that alone.
+
+## Changes
+
+| Change | Its own effect |
+|---|---|
+| Uploads link names, store outcomes and queue jobs in sets; unusual requests still go one by one | Commit, below |
+| One inlined recursive query resolves a path, and paths of one directory share it | Localities and lookups, below |
+| A claim walks each directory once, not each path twice | Claim, below |
+| The purge takes its locks and the sizes from one `DELETE` | 6 of 30 µs a file, by `auto_explain` |
+| [Stage polls](stage-polls.md), claims, records and polls for notices share a transaction every 40 ms | Stage polls: 3,500 transactions, not 32,700 |
+| A batch of several calls delays the next by up to 8 ms | Uploads in a batch: 28, not 8 to 12 |
+| A generated binary search replaces dynamic SQL, and `ANALYZE` runs less often | 21,000 plans. A run of half the length had made 111,000 |
+| The leader's view omits unchanged drives | Its last statement takes 0.4 ms, not 2.7 |
+| The leader's calls use the backends that are reserved for leases | View p99 during recalls: 58 ms, not 159, on different VMs |
+
+CPU time of one backend in µs a file, with 20,000 files in batches of 50 to 200, and no standby. The versions alternated on one VM.
+The new one includes the checks of R10, wake-ups, the pin budget and popularity.
+
+| Step | 0d23ab8 | Now |
+|---|---|---|
+| Begin an upload | 94, 99, 93 | 70, 75, 72 |
+| Commit it | 261, 282, 267 | 145, 183, 192 |
+| Claim two copies | 160, 165, 161 | 117, 121, 101 |
+| Record them | 222, 236, 238 | 189, 249, 169 |
+| Two notices | 66, 71, 71 | 105, 95, 99 |
+| Evict two replicas; their notices | 101, 106, 132; 199, 175, 190 | 139, 160, 160; 51, 48, 56 |
+| Locality on disk | 39, 40, 42 | 16, 18, 18 |
+| Lookup by path | 101, 84, 89 | 87, 97, 80 |
+| Stage; publish | 65, 64, 47; 115, 116, 119 | 48, 45, 40; 117, 125, 135 |
+| Delete a listed path | 5, 9, 9 | 21, 14, 12 |
+| Purge it | 18, 29, 25 | 30, 28, 30 |
+| Purge a directory's file | 15, 27, 17 | 38, 37, 35 |
+
+## What failed
+
+- **Cheaper SQL alone gained nothing end to end.** Before the catalog server, the set-based uploads and cached polls gave 2,412
+  PUTs a second against 2,376, and no less CPU time in the main job. With batches of one to seven, starting a larger plan costs
+  what it saves.
+- **`DELETE ... USING` a list of ctids** took 45 µs a job, against 11 for `= ANY`. The rule against joins holds for ctids too.
+- **Deletes remain costlier than before R10,** because each name's link is marked and later removed. Two lists at a time hide
+  that for listed paths. A directory's purge takes 1.2 to 1.5 times as long. Removing links without the mark would save an
+  estimated 2 µs, since the trigger still probes for them, and was not built.
+
+## What limits it now
+
+**PUTs** reach 1.4 times the old rate on 8 shared cores. PostgreSQL's three members take 1.6 ms a file, not 2.8, but the buffer nodes
+still take 1.0. The SQL profile is flat: commit 29%, claim 25%, record 14%, notices 12%, begin 12%.
+
+**The mount decision** is mostly the policy's walk over 5,000 queues, 23 ms at the median on saturated cores, against 10 for the view.
+
+**The main job** has 72,000 transactions left. Their largest costs are claims (12% of the backends' time), commits of uploads
+(11%), the preload (9%) and localities (8%). On 8-core VMs its CPU time followed the hosts' load: 358, 537, 713 and 649 s, with every role in
+proportion, against 700 and 851 s for 0d23ab8. Only 713, 851 and 649 ran back to back.
