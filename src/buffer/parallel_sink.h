@@ -31,7 +31,8 @@ class ParallelSink final : public ReplicaSink {
   Result<FileRecord> finish() override;
 
  private:
-  static constexpr size_t kStreamCount = 6;
+  // A network hashes each connection to one of several paths. Fewer streams too often all share one.
+  static constexpr size_t kStreamCount = 12;
 
   Status start_range();
   void send_range(int64_t offset, std::string data);
