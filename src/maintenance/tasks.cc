@@ -87,8 +87,8 @@ std::vector<std::string> MaintenanceTasks::get_alarms() const {
 }
 
 void MaintenanceTasks::start_task(const char* name, double interval_s, std::optional<WakeUp> wake_up, Step step) {
-  auto run_steps = [this, name, step = std::move(step), index = threads_.size(),
-                    failure_count = int64_t{0}](const std::stop_token& stop) mutable {
+  auto run_steps = [this, name, step = std::move(step), index = threads_.size(), failure_count = int64_t{0},
+                    busy_until_s = 0.0](const std::stop_token& stop) mutable {
     while (!stop.stop_requested()) {
       const Result<catalog::ItemCount> progress = step(stop);
       if (!progress) spdlog::warn("maintenance task {} will be repeated: {}", name, progress.error().message);
@@ -102,7 +102,10 @@ void MaintenanceTasks::start_task(const char* name, double interval_s, std::opti
         alarms_[index] =
             fmt::format("maintenance task {} keeps failing: {}", name, message.substr(0, message.find('\n')));
       }
-      if (!progress || progress->item_count == 0) return progress.has_value();
+      if (!progress) return false;
+      // Work comes in chains, such as the repacks of a full pool. Polling on keeps lost wake-ups from adding up.
+      if (progress->item_count == 0) return get_monotonic_s() >= busy_until_s;
+      busy_until_s = get_monotonic_s() + 2 * kSlowPollIntervalS;
     }
     return true;
   };
