@@ -2,8 +2,9 @@
 -- the purge needs a link that is marked as deleted. Only the holder of an entry's row lock changes a live link.
 
 -- A removed entry marks its link only if they agree, and a new one replaces only a marked link. So no change to a stale
--- row of `entries` reaches the second record. Placeholders have no link.
-CREATE FUNCTION update_entry_links() RETURNS trigger LANGUAGE plpgsql AS $$
+-- row of `entries` reaches the second record. Placeholders have no link. If old_rows did not fit in work_mem, the
+-- planner would scan it for each link.
+CREATE FUNCTION update_entry_links() RETURNS trigger LANGUAGE plpgsql SET work_mem = '1GB' AS $$
 BEGIN
   IF TG_OP <> 'INSERT' THEN
     UPDATE entry_links SET is_deleted = true, needs_rewrite = false
