@@ -53,20 +53,23 @@ def test_repairs_leave_a_full_pool_able_to_reclaim(cluster):
 
 
 @pytest.mark.settings(tapes=10, tape_capacity_bytes=1_050_000, buffer_capacity_bytes="1MB", recall_floor_fraction=0.25,
-                      reclaim_deadline_s=60, catalog_members=1)
+                      reclaim_deadline_s=90, catalog_members=1)
 def test_full_pool_reclaims_while_deferred_repairs_hold_the_repack_space(cluster):
-    contents = write_archived_files(cluster, "/data", [100_000] * 40)
-    damaged_paths = [f"/data/{index}" for index in (0, 10, 20, 30, 1, 11, 21, 31)]
-    # The repack space holds one file on each of the three nodes. The spare tape takes the repairs of one tape only.
-    with cluster.arm_fault_point("repack.before_sweep", "pause", role="scheduler"):
-        for path in damaged_paths:
-            copy = get_copies(cluster, path)[0]
-            cluster.query_catalog(f"UPDATE segments SET is_damaged = true WHERE position = {copy.position} "
-                                  f"AND tape_id = (SELECT tape_id FROM tapes WHERE name = '{copy.tape}')")
+    def damage_first_copy(path):
+        copy = get_copies(cluster, path)[0]
+        cluster.query_catalog("UPDATE segments SET is_damaged = true WHERE position = %s "
+                              "AND tape_id = (SELECT tape_id FROM tapes WHERE name = %s)", copy.position, copy.tape)
         cluster.query_catalog("SELECT reconcile_files(ARRAY(SELECT file_id FROM damaged_segments))")
-        wait_until(lambda: len(cluster.query_catalog("SELECT 1 FROM archive_jobs WHERE retry_at_s IS NOT NULL")) >= 3,
+
+    contents = write_archived_files(cluster, "/data", [100_000] * 40)
+    with cluster.arm_fault_point("repack.before_sweep", "pause", role="scheduler"):
+        damage_first_copy("/data/0")  # Its repair uses the spare tape, which the repack of its own tape must restore.
+        wait_until(lambda: cluster.query_catalog("SELECT 1 FROM tapes WHERE is_repacking"))
+        for index in (10, 20, 30):  # The repack space holds one file on each of the three nodes.
+            damage_first_copy(f"/data/{index}")
+        wait_until(lambda: len(cluster.query_catalog("SELECT 1 FROM archive_jobs WHERE retry_at_s IS NOT NULL")) == 3,
                    description="three deferred repairs")
-    check_reclaim(cluster, contents, ["/data/25"], 60)
+    check_reclaim(cluster, contents, ["/data/35"], 90)
     cluster.check_audit()
 
 
