@@ -15,7 +15,7 @@ namespace fta::catalog_member {
 // Of a call to a supervisor.
 constexpr double kCallTimeoutS = 0.7;
 
-constexpr const char* kBackupSlotPrefix = "fta_backup_";  // The SQL function wait_for_backup classifies slots by it.
+constexpr const char* kBackupSlotPrefix = "fta_backup_";  // SQL get_backup_position classifies slots by it.
 
 // Returns the replication slot of a backup node or a catalog member. It needs no escaping.
 std::string get_slot_name(const NodeConfig& node);
