@@ -76,7 +76,7 @@ transaction rose too, from 0.6-0.8 to 1.0-1.2 ms. Running libpq on the network t
 that has not been tried.
 
 Under overload the rate first seemed to fall with the offered load. Repeating the lower load afterwards gave a rate that
-was lower still. The rate falls with time in both versions, as the archive queue grows and archiving takes its share.
+was lower still. The rate falls with time in both versions, presumably as the archive queue grows and archiving takes its share.
 
 ## A false alarm
 

@@ -40,7 +40,9 @@ END $$;
 CREATE FUNCTION wake_subscribers(topic text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE topics text := coalesce(nullif(current_setting('fta.topics', true), ''), ',');
 BEGIN
-  IF strpos(topics, ',' || topic || ',') = 0 THEN topics := set_config('fta.topics', topics || topic || ',', true); END IF;
+  IF strpos(topics, ',' || topic || ',') = 0 THEN
+    topics := set_config('fta.topics', topics || topic || ',', true);
+  END IF;
 END $$;
 
 -- An expected failure is a value, not an exception, so that the rest of the batch commits. Return it before any change.
