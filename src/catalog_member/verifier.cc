@@ -202,7 +202,7 @@ void Verifier::record_outcome(const PassOutcome& outcome, double started_at_s) {
   if (!verified_at_s_) spdlog::info("verified this copy of the catalog in {:.1f} s", duration_s);
   verified_at_s_ = started_at_s;
   state_.dispute.clear();
-  disputed_ids_ = {};
+  if (get_difference(outcome.shared_damage).empty()) disputed_ids_ = {};
   if (outcome.is_independent && state_.origin != options_.name &&
       write_copy_origin(options_.data_directory, {options_.name, options_.name})) {
     state_.origin = options_.name;
