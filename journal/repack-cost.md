@@ -70,17 +70,21 @@ simulator: real 81/132/201, a reclaim delay of 554 and 2.03 GB rewritten; simula
   deadline while an earlier one fell behind. 0.3 repacks per drive beat 2.
 - **One guarantee for the whole library.** A few late tapes gave every drive to reclaim, also for deadlines minutes away.
   Each deadline now has its own share.
+- **A margin of 8% with the old guarantee** (from 50% to 75% of the time left). One trace at load 6 took 603. From 40% to
+  65%, the worst of eight is 579. The real replays ran before this change and a retuning of the users' priorities; the
+  former leaves their three traces' simulated results as they are, and with both they still meet the gates.
 
 ## The known gaps
 
 | Gap | Cause | Now |
 |---|---|---|
-| With 200 drives, two of four traces were late | The amplification above, and a late start | None of ten is late |
-| `month` with 14 days had an interactive p99 of 2,824 | Probably a backlog that only the guarantee cleared | Pacing; see the docs |
+| With 200 drives, two of four traces were late | The amplification above, and a late start | None of nine is late |
+| `month` with 14 days had an interactive p99 of 2,824 | Probably a backlog that only the guarantee cleared | 446, against 431 with 90 days |
 | A full pool stalls if deferred repairs hold the repack space | They wait for the repack, which waits for their space | It reads into the recall space until a rewrite is queued |
 
 The fault campaign found two more. A 30 s deadline was missed when wake-ups were dropped, because each step then waits for a
-poll; the margin now has an absolute floor. A full pool stalled for ever because the repack reserve left recalls 0.79 MB,
+poll; the margin now has an absolute floor, and a task keeps polling just after it has found work.
+A full pool stalled for ever because the repack reserve left recalls 0.79 MB,
 the ledger withheld all of that for a refused larger recall, and the repack needed a user's small job. The ledger now
 withholds nothing for a file that cannot fit, and a late repack reads users' jobs into its own space.
 
