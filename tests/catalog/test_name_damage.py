@@ -8,7 +8,7 @@ import pathlib
 import psycopg2
 import pytest
 
-from conftest import Session
+from catalog_session import Session
 
 PAGE_BYTES = 8192
 NAME_INDEX = "entries_parent_id_name_key"

@@ -2,7 +2,7 @@
 
 import uuid
 
-from conftest import SOURCE_DIRECTORY, Session
+from catalog_session import SOURCE_DIRECTORY, Session
 
 FILE_ID = 1 << 36
 

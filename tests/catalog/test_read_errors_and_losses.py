@@ -2,7 +2,7 @@
 
 import pytest
 
-from conftest import SOURCE_DIRECTORY
+from catalog_session import SOURCE_DIRECTORY
 
 
 def fail_mount(catalog, tape_id, kind, file_id=None, is_data_wrong=False):
