@@ -10,6 +10,7 @@ from history import Record, Violation, generate_content, hash_bytes, select_even
 from history_checks import DOCUMENTED_STATUSES, check_history, check_records, check_safety
 from linearizability import MUTATIONS, check_linearizability, get_group
 from node_state import check_nodes
+from recording_client import has_status
 from versions import Versions, get_file_id
 
 MIN_COPY_COUNT = 2
@@ -28,10 +29,18 @@ def list_possible_paths(put: Record, moves: list[Record]) -> set[str]:
     return paths
 
 
+def list_moves(history: list[Record]) -> list[Record]:
+    """Includes each successful repeat, which moves a file again if the damage has removed the first outcome."""
+    moves = {move["id"]: move for move in select_operations(history, "move")}
+    return [*moves.values(), *({**moves[replay["original_id"]], "start_s": replay["start_s"], "end_s": replay["end_s"]}
+                               for replay in select_operations(history, "replay")
+                               if replay["original_id"] in moves and has_status(replay["result"], 201))]
+
+
 def check_file_identities(history: list[Record], versions: Versions) -> Iterator[Violation]:
     """A stale name gives a file that once had that name. Any other file is another file's bytes."""
     moves = collections.defaultdict(list)
-    for move in select_operations(history, "move"):
+    for move in list_moves(history):
         moves[get_group(move["path"])].append(move)
     for read in select_operations(history, "get", "signed_get", "head", "stat"):
         for attempt in read["attempts"]:

@@ -25,6 +25,11 @@ def read_repeated_upload(path=PATH, content_seed=2):
     return [*replay(original, create_attempt(11, 201, get_headers(2))), get(12, 2, path), EXPOSURE]
 
 
+def read_after_repeated_move(status):
+    return [*replay(respond("move", 0, 404, **MOVE_DIRECTORY), create_attempt(11, status)), put(1, 1),
+            get(12, 1, OTHER_PATH), EXPOSURE]
+
+
 HISTORIES = {
     "missing name": ([put(0, 1), respond("get", 11, 404), EXPOSURE], []),
     "missing name without an exposure": ([put(0, 1), respond("get", 11, 404)], ["not_linearizable"]),
@@ -50,6 +55,8 @@ HISTORIES = {
     "file of a repeat": (read_repeated_upload(), []),
     "file of a repeat under another name": (read_repeated_upload(FOREIGN_PATH), ["wrong_file"]),
     "file of a repeat with other bytes": (read_repeated_upload(content_seed=3), ["wrong_bytes"]),
+    "name from a repeated move": (read_after_repeated_move(201), []),
+    "name from a repeated move that failed": (read_after_repeated_move(404), ["wrong_file"]),
     "lost outcome after the pass": (
         [*replay(put(21, 1), create_attempt(22, 201, get_headers(2))), EXPOSURE], ["replay_differs"]),
     "file is shown as lost": ([sample_status(11, lost_file_count=1), EXPOSURE], []),
