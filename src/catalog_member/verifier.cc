@@ -174,6 +174,8 @@ bool Verifier::is_repeated_difference(const std::string& reason) const {
 }
 
 void Verifier::record_failure(const Error& error) {
+  // The other members' failures are not errors of a pass, so this is the member's own database.
+  if (error.message.find("database \"fta\" does not exist") != std::string::npos) return record_damage(error.message);
   spdlog::info("the verification did not finish: {}", error.message);
   const std::lock_guard lock(mutex_);
   is_pass_requested_ = true;

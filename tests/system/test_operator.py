@@ -283,9 +283,11 @@ def test_every_operator_call_needs_the_admin_scope(shared_cluster):
             assert response.status_code == expected_status, function
 
 
-def test_metrics_are_valid_and_cover_the_alert_rules(shared_cluster):
-    assert shared_cluster.get("/metrics/cluster", token="").status_code == 401
-    metrics = shared_cluster.get("/metrics/cluster").text
+@pytest.mark.settings(backup_nodes=1)
+def test_metrics_are_valid_and_cover_the_alert_rules(cluster):
+    wait_until(lambda: cluster.run_fta_json("status")["backups"], description="the backup node")
+    assert cluster.get("/metrics/cluster", token="").status_code == 401
+    metrics = cluster.get("/metrics/cluster").text
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
     samples = dict(line.rsplit(" ", 1) for line in metrics.splitlines() if not line.startswith("#"))
     assert float(samples["fta_cluster_buffer_capacity_bytes"]) == 3e9
