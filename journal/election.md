@@ -26,8 +26,14 @@ connections to the new primary.
 | Term announcements by the catalog server | Killed primary unchanged (0.84 to 0.96 s). Paused primary 0.92 to 1.04 s; the old transport waited 2 s for a silent member |
 | A report starts the confirming round trip at once | Candidate to elected on an idle cluster: 104 and 120 ms before, 6 and 20 ms after |
 
+Old against new, alternately, three runs each on 32 cores, with the primary paused: 6.48 to 7.65 s against 0.74 to 0.79 s.
+
 ## What failed
 
+- **One damaged page on the former primary blocked every election,** because it had the most WAL and could not stream it.
+  Its supervisor now serves the files.
+- **A member that led only briefly cannot be rewound:** PostgreSQL 15's `pg_rewind` takes the timeline from the last
+  checkpoint. A checkpoint 3 s after each promotion narrows this, but a quarter of the checker's rewinds are still clones.
 - **Healthy members differed at a cold start.** A standby that starts at a checkpoint hides the commits that were then
   waiting for their quorum, until it replays a later commit. With the third member empty this was a dispute, and nobody
   led. The comparison now ignores rows that the two snapshots explain.
