@@ -220,6 +220,11 @@ where one TCP stream is limited, they gave 64, 90, 78 MB/s against 56, 54, 48. T
 path. It was not kept: a partial file would no longer be a prefix that `get` can resume, and `-j` already uses several
 streams for several files. An upload in several streams would need a new protocol, and was not built.
 
+A later attempt looked for the limits on an 8-core VM, three runs each, in GB/s. `fta put` ran at 0.74, 0.68 and 0.86,
+and two concurrent `dd oflag=direct` of the same file at 0.64, 0.62 and 0.67 each. `fta get` into tmpfs ran at 1.14, 1.14 and
+1.30, and a bare loop of `recv` and `pwrite` behind `sendfile`, without checksums, at 1.08, 0.99 and 1.27. Allocating the
+file first gave that loop 0.89, 0.92 and 0.93, and allocating ahead on another thread 1.06, 1.24 and 0.97. Nothing was changed.
+
 ## Drives
 
 Percent of the 400 MB/s cap, with 1 GB files and with 10 MB files. Each row adds one change to the row above.

@@ -1,0 +1,42 @@
+# Finding slow nodes
+
+**Problem.** A buffer node that ran for a tenth of each second kept its lease, answered every probe within the timeout,
+and so kept its share. The p99 of the other gateways went from about 20 ms to 900, with no alarm. A drive waited for a
+slow replica to the end of the file. The rules are in `docs/slow-nodes.md`, and the figures in `docs/performance.md`.
+
+## Who decides
+
+| Option | Why, or why not |
+|---|---|
+| Each gateway and drive, from its own streams | Among 500 nodes, each of 1,000 processes would have to suffer first. One with a slow link would blame all others |
+| The scheduler, from numbers in every report | Every report would change all the time, and the verdict would need a leader |
+| Fixed limits | An even overload would make every node slow |
+| **The node itself, from its observers' probes and its neighbors' answers** | Chosen. It costs three probes a second for each node at any size, and one field of the report carries the verdict to gateways and drives alike |
+
+A verdict only changes the order of candidates, so a wrong one costs speed and never a request.
+
+## Bandwidth
+
+Passive rates were rejected on paper. A write into a socket's buffer looks infinitely fast; a reader behind a slow link
+makes a healthy node look saturated; the references go stale when idle; and a node that is avoided has no traffic with
+which to recover. So waits only raise a suspicion, and an active test against a simultaneous control decides. The price
+is that a slow disk stays unnoticed until a large transfer reaches it: one capped at 10 MiB/s took small files without
+harm for 24 s, and was reported 6 s after the first 2 GB upload.
+
+## False alarms, and their fixes
+
+| Run | What happened | Fix |
+|---|---|---|
+| Four nodes, each stopped for 0.7 s of each second, at different phases | Two were reported in both runs. A node whose observer runs just before it looks fast, and becomes the reference | Nodes publish how late their own timers are. No symptom counts while most references stall |
+| 500 readers, and then ingest, on eight machines | Seven of the eight were reported, with answers of 50 to 340 ms. These were the queues of full links, often filled by other processes on the machine | The machine's interface counters explain late answers |
+| The same again | Five network alarms, which by their times came just after a load had ended: traffic is measured over 2 s, but observers remember eight probes | A busy link is remembered for 12 s. No alarm in the next run of six loads of readers and six of ingest |
+| The same | Probes timed out at 1.25 s, which cancels streams | The timeout grows with the node's recent answers. One node still timed out twice in the last run, at 5 s and in a connect, with both of its cores saturated |
+
+With the exemption for traffic, a slow link is found by the transfer test: after 6.8 s at 100 Mbit/s. Late answers had
+found one of 50 Mbit/s after 5.5 s.
+
+## What remains
+
+- A replacement copy runs at the full rate of its link. For the 10 to 15 s that it took, the p99 of small PUTs on that
+  gateway was 2 to 2.5 times the quiet median. Pacing the copy would lengthen the time with one replica, and was not tried.
+- Clients choose their gateway, and nothing moves them away from a slow one.
