@@ -1,4 +1,4 @@
-"""Catalog members that stop making progress, and properties of PostgreSQL, Patroni and etcd that they rely on."""
+"""Catalog members that stop making progress, and properties of PostgreSQL that they rely on."""
 
 import contextlib
 import itertools
