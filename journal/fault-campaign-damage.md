@@ -38,7 +38,25 @@ one fault each, and the ordinary runs have no allowance. The cost is that it nev
 | 2020 | An intact member stayed `verifying` for minutes after failovers |
 | Damage 13, 2000, 2004, 2012, 2016 | Damage that had reached all members left all three damaged permanently |
 
-[promise-checks.md](../docs/promise-checks.md#current-result) has the later ones.
+These are all the runs on commit ca0fdf9, with the test build and data in RAM. In none was a copy found destroyed.
+
+| Arguments of `campaign.py` | Machines | Minutes | Result |
+|---|---|---|---|
+| `--seeds 2021-2040 --duration-s 180` | Five of 8 cores, 4 seeds each | 7 | No violation in 117,089 operations and 1,196 faults, of which 24 damaged a member and 17 unmounted disks |
+| `--seeds 2011,2015,2020 --duration-s 180`, which had failed earlier | One of 8 cores | 6 | No violation |
+| `--seeds 2041-2044 --faults damaged_catalog --duration-s 400` | One of 32 cores | Over 11 | **2 of 4 fail** |
+| `--damage-seeds 2000,2012,2016,2019,2020-2039 --parallel 8` | The same, at the same time | 9 | **5 of 24 fail.** 11 runs needed [the allowance](../docs/promise-checks.md#the-allowance) to their end |
+
+| Failing seed | Damage | Effect | State |
+|---|---|---|---|
+| 2043 | A cleared commit bit of a stopped member | No primary for 120 s, although the other two members are intact | Open |
+| 2044 | A zeroed page of `pg_xact` of a stopped member | The member stays `verifying`, and is not cloned | Open |
+| Damage 2019, 2039 | A stale page of `tapes` under the primary | The cluster halts, also after `clear-halt` | A [documented limit](../docs/catalog-verification.md#damage-under-a-running-member), which the checker does not allow |
+| Damage 2000 | A zeroed page of `files` under the primary | Both standbys stay damaged | Changed since, and not run again |
+| Damage 2029 | A truncated `leader` under the primary | PUTs get 400, and are stored | Changed since, and not run again |
+| Damage 2024 | A stale page of an index of `entries` under the primary | Names stay missing under an alarm, with a clean audit | The allowance now accepts that alarm; not run again |
+
+[fault-campaign-election.md](fault-campaign-election.md) has the later runs.
 
 ## Errors of the checker
 

@@ -138,3 +138,19 @@ and 39.4 and 39.4 MB.
 `test_leader_rebuilds_a_sparse_index` timed out once, with no rebuild attempted. The likely cause was reproduced on a plain
 server: an `ANALYZE` that overlaps a `DELETE` counts the rows as live, and then resets the counter that would trigger the next
 one. The rebuild then waits for further changes to the table. The test now lets the first `ANALYZE` finish before it deletes.
+
+## The last run before the first release
+
+[`bench/soak.py`](../docs/benchmarks.md) passes on 1a0cd4f (seed 18, 30 minutes, data in RAM, beside fault campaigns and test suites). It
+wrote 46,112 files, deleted 38,112 and recalled 38,080, on tapes that were 81% live, with no retried request and a clean deep audit.
+
+| By quarter | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Dead MB, peak | 365 | 383 | 388 | 391 |
+| Oldest unreclaimed delete, peak s (deadline 300) | 214 | 214 | 214 | 218 |
+| `segments` with its indexes, peak MB | 3.22 | 3.23 | 3.22 | 3.21 |
+| Largest buffer node, median MB | 55 | 56 | 57 | 55 |
+| Largest tape server, median MB | 25 | 25 | 26 | 28 |
+| PostgreSQL primary, median MB | 917 | 946 | 952 | 954 |
+| Largest etcd, median MB | 34 | 36 | 39 | 39 |
+| Most descriptors of a buffer node, sustained | 89 | 86 | 86 | 84 |
