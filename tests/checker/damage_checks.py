@@ -29,18 +29,18 @@ def list_possible_paths(put: Record, moves: list[Record]) -> set[str]:
     return paths
 
 
-def list_moves(history: list[Record]) -> list[Record]:
-    """Includes each successful repeat, which moves a file again if the damage has removed the first outcome."""
+def list_moves(history: list[Record], covered: list[Record]) -> list[Record]:
+    """Includes each successful repeat in `covered`: the damage can have removed its first outcome."""
     moves = {move["id"]: move for move in select_operations(history, "move")}
     return [*moves.values(), *({**moves[replay["original_id"]], "start_s": replay["start_s"], "end_s": replay["end_s"]}
-                               for replay in select_operations(history, "replay")
+                               for replay in select_operations(covered, "replay")
                                if replay["original_id"] in moves and has_status(replay["result"], 201))]
 
 
-def check_file_identities(history: list[Record], versions: Versions) -> Iterator[Violation]:
+def check_file_identities(history: list[Record], covered: list[Record], versions: Versions) -> Iterator[Violation]:
     """A stale name gives a file that once had that name. Any other file is another file's bytes."""
     moves = collections.defaultdict(list)
-    for move in list_moves(history):
+    for move in list_moves(history, covered):
         moves[get_group(move["path"])].append(move)
     for read in select_operations(history, "get", "signed_get", "head", "stat"):
         for attempt in read["attempts"]:
@@ -103,14 +103,14 @@ def remove_groups(history: list[Record], groups: set[str]) -> list[Record]:
 
 def check_damage_history(history: list[Record], summaries: list[Record]) -> list[Violation]:
     versions = Versions(history)
-    violations = [*check_file_identities(history, versions), *check_kept_files(history, versions)]
+    violations = list(check_kept_files(history, versions))
     if not (exposures := select_events(history, "exposure")):
-        return violations + check_history(history, summaries)
+        return [*violations, *check_file_identities(history, [], versions), *check_history(history, summaries)]
     has_spread = bool(select_events(history, "damage_reported"))
     covered, others = split_history(history, exposures[0]["start_s"],
                                     math.inf if has_spread else exposures[0]["time_s"])
     changed_groups = {get_group(change["path"]) for change in select_operations(covered, *MUTATIONS, "replay")}
     return [*violations, *check_safety(history, versions), *check_records(others, versions),
-            *check_put_statuses(covered),
+            *check_file_identities(history, covered, versions), *check_put_statuses(covered),
             *check_linearizability(remove_groups(others, changed_groups), versions),
             *(check_nodes(summaries) if has_spread else check_final_state(history, versions, summaries))]

@@ -57,6 +57,9 @@ HISTORIES = {
     "file of a repeat with other bytes": (read_repeated_upload(content_seed=3), ["wrong_bytes"]),
     "name from a repeated move": (read_after_repeated_move(201), []),
     "name from a repeated move that failed": (read_after_repeated_move(404), ["wrong_file"]),
+    "name from a repeated move before the exposure": (
+        [put(-1, 2), *replay(respond("move", 0, 201, **MOVE_DIRECTORY), create_attempt(2, 201)), put(1, 1),
+         get(12, 1, OTHER_PATH), EXPOSURE], ["wrong_file"]),
     "lost outcome after the pass": (
         [*replay(put(21, 1), create_attempt(22, 201, get_headers(2))), EXPOSURE], ["replay_differs"]),
     "file is shown as lost": ([sample_status(11, lost_file_count=1), EXPOSURE], []),
