@@ -44,7 +44,7 @@ class Catalog {
   explicit Catalog(const ClusterConfig& config, CatalogOptions options = {});
   ~Catalog();
 
-  // Blocks until `operation` has committed on the primary and its synchronous standby, retrying through failovers for
+  // Blocks until `operation` has committed on the primary and a quorum of standbys, retrying through failovers for
   // `timeout_s` (default: catalog_wait_s). After the error `unavailable` the outcome is unknown, and the operation can
   // still commit later; after any other error it has changed nothing. Strings must be valid UTF-8 without NUL.
   template <class Operation>

@@ -17,7 +17,7 @@ from harness import wait_until
 
 
 @pytest.mark.parametrize("state", ["old", "empty"])
-def test_former_primary_that_starts_first_does_not_lead(catalog, state):
+def test_former_primary_that_starts_first_does_not_lead_alone(catalog, state):
     catalog.age_disks(state)
     primary, standby, other = catalog.get_roles()
     catalog.kill_all()
