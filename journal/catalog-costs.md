@@ -68,3 +68,7 @@ still take 1.0. The SQL profile is flat: commit 29%, claim 25%, record 14%, noti
 **The main job** has 72,000 transactions left. Their largest costs are claims (12% of the backends' time), commits of uploads
 (11%), the preload (9%) and localities (8%). On 8-core VMs its CPU time followed the hosts' load: 358, 537, 713 and 649 s, with every role in
 proportion, against 700 and 851 s for 0d23ab8. Only 713, 851 and 649 ran back to back.
+
+On an idle 32-core machine, alternating, it took 418, 380 and 385 s against 549, 540 and 530: 71%, not a third. PostgreSQL fell from
+415 to 238 s. The other processes rose from 125 to 146 s, because the catalog server and supervisors take 48. A third would leave
+PostgreSQL 34 s. Sharing transactions between the calls that clients wait for would add to their latency, and was not tried.
