@@ -209,7 +209,7 @@ def test_remove_from_a_list(shared_cluster, tmp_path):
         shared_cluster.write_file(f"/listed/{name}", b"x")
     (tmp_path / "malformed").write_text("/listed/kept\nlisted/A\n")
     result = shared_cluster.run_fta("rm", "--from-file", tmp_path / "malformed", check=False)
-    assert result.returncode == 1 and "line 2" in result.stderr
+    assert result.returncode == 1 and 'line 2: path "listed/A" does not start with /' in result.stderr
     (tmp_path / "list").write_bytes(b"\xef\xbb\xbf/listed/a b\r\n\r\n/listed/%41\r\n")
     assert shared_cluster.run_fta_json("rm", "--from-file", tmp_path / "list")["deleted_count"] == 2
     assert list_names(shared_cluster, "/listed") == ["A", "kept"]

@@ -30,7 +30,7 @@ def get_ports(cluster):
 
 
 class ReleasedData:
-    """Files in every state, and what a user holds: a token and stage requests. Leaves the drives down."""
+    """Files in every state, an unfinished repack, and a user's token and stage requests. Leaves the drives down."""
 
     def __init__(self, cluster):
         self.cluster, self.contents = cluster, {}
@@ -46,6 +46,7 @@ class ReleasedData:
 
         cluster.run_fta("drive", "down", "--all")
         wait_until(lambda: not cluster.query_catalog("SELECT 1 FROM public.mounts"), description="the last unmount")
+        self.repacked_tape_names = self.start_repack(self.tape_paths + self.archived_paths)
         self.recall_request_id = cluster.stage(self.recall_paths)
         self.disk_paths = self.write_files("disk")
         self.deleted_paths += self.write_files("deleted before its archive")
@@ -62,6 +63,18 @@ class ReleasedData:
         self.contents |= contents
         return list(contents)
 
+    def start_repack(self, paths):
+        """Repacks the tapes with the first copies of `paths`, and returns their names once the jobs are queued."""
+        cluster = self.cluster
+        tape_names = {cluster.run_fta_json("stat", path)["tape_copies"][0]["tape"] for path in paths}
+        cluster.run_fta("tape", "repack", *tape_names)
+        for jobs in ("archive_jobs WHERE is_repack", "recall_jobs"):
+            wait_until(lambda: cluster.query_catalog(f"SELECT 1 FROM public.{jobs}"), description=jobs)
+        return tape_names
+
+    def list_tape_names(self, condition):
+        return {name for name, in self.cluster.query_catalog(f"SELECT name FROM public.tapes WHERE {condition}")}
+
     def check_states(self):
         cluster = self.cluster
         assert self.ports.items() <= get_ports(cluster).items() and cluster.endpoints == self.endpoints
@@ -71,6 +84,7 @@ class ReleasedData:
             assert {entry["locality"] for entry in entries} == {locality}
         assert {cluster.get(path).status_code for path in self.deleted_paths} == {404}
         assert cluster.run_fta_json("status")["buffer"]["pinned_files"] == len(self.pinned_paths)
+        assert self.list_tape_names("is_repacking AND generation = 1") >= self.repacked_tape_names
 
     def check_all(self):
         cluster = self.cluster
@@ -78,6 +92,7 @@ class ReleasedData:
         cluster.run_fta("drive", "up", "--all")
         cluster.wait_until_staged(self.recall_request_id)
         cluster.wait_until_archived(self.disk_paths)
+        wait_until(lambda: self.list_tape_names("generation > 1") >= self.repacked_tape_names, description="the repack")
         for path in self.contents.keys() - set(self.tape_paths):
             assert cluster.read_file(path, token=self.token) == self.contents[path]
         cluster.release(self.pin_request_id, self.pinned_paths)
