@@ -60,6 +60,16 @@ def clone_with_zeroed_table(catalog, table):
     return clone_catalog(catalog, next(page for page in read_pages(catalog) if page[1] == table))
 
 
+def restart_server(catalog, *other_sessions):
+    """Drops the server's cached pages without writing them, and reconnects the sessions."""
+    directory = get_data_directory(catalog)
+    pg_ctl = catalog.get_value("SELECT setting || '/pg_ctl' FROM pg_config WHERE name = 'BINDIR'")
+    subprocess.run([pg_ctl, "restart", "-D", directory, "-m", "immediate", "-l", directory.parent / "log"],
+                   user=directory.stat().st_uid, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+    for session in (catalog, *other_sessions):
+        session.connection = connect_catalog(session).connection
+
+
 @contextlib.contextmanager
 def clone_with_hidden_call(catalog, function, request):
     """Yields a copy of the database in which the call has committed, and then lost its bit in pg_xact."""
@@ -70,14 +80,10 @@ def clone_with_hidden_call(catalog, function, request):
         clone.query("COMMIT")
         clone.query("CHECKPOINT")
         directory = get_data_directory(catalog)
-        pg_ctl = catalog.get_value("SELECT setting || '/pg_ctl' FROM pg_config WHERE name = 'BINDIR'")
         statuses = bytearray((directory / "pg_xact/0000").read_bytes())
         statuses[offset] &= ~(1 << 2 * slot)
         (directory / "pg_xact/0000").write_bytes(statuses)
-        subprocess.run([pg_ctl, "restart", "-D", directory, "-m", "immediate", "-l", directory.parent / "log"],
-                       user=directory.stat().st_uid, cwd=directory, check=True, stdout=subprocess.DEVNULL)
-        for session in (catalog, clone):
-            session.connection = connect_catalog(session).connection
+        restart_server(catalog, clone)
         yield clone
 
 

@@ -118,6 +118,7 @@ DECLARE
 BEGIN
   PERFORM pg_advisory_xact_lock(uuid_hash_extended(key, 0));
   SELECT * INTO stored FROM request_outcomes WHERE has_key(request_key, key);
+  IF NOT FOUND THEN PERFORM confirm_first_attempt(key); END IF;
   IF stored.fingerprint <> md5(fingerprint)::uuid THEN
     RETURN make_error('invalid_argument', 'this Idempotency-Key was already used for a different request');
   END IF;

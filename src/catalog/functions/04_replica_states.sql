@@ -44,7 +44,7 @@ BEGIN
   IF FOUND THEN RETURN CASE WHEN upload.is_aborted THEN 'removed' ELSE 'uploading' END; END IF;
   IF has_tombstone(id) THEN RETURN 'removed'; END IF;
   PERFORM FROM issued_file_ids WHERE incarnation = id >> 36 AND id <= max_file_id;
-  RETURN CASE WHEN FOUND THEN 'unexplained' ELSE 'unknown' END;
+  RETURN CASE WHEN FOUND OR has_hidden_commits() THEN 'unexplained' ELSE 'unknown' END;
 END $$;
 
 -- Returns one row. The planner inlines it in a FROM clause.

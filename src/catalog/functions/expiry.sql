@@ -61,10 +61,8 @@ DECLARE
   id uuid;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
-  DELETE FROM request_outcomes WHERE request_key = ANY (
-    ARRAY(SELECT request_key FROM request_outcomes WHERE is_client_key AND uptime_s < client_key_cutoff_s LIMIT row_limit)
-    || ARRAY(SELECT request_key FROM request_outcomes WHERE NOT is_client_key AND uptime_s < retry_cutoff_s LIMIT row_limit));
-  GET DIAGNOSTICS item_count = ROW_COUNT;
+  item_count := expire_outcomes(true, client_key_cutoff_s, row_limit)
+                + expire_outcomes(false, retry_cutoff_s, row_limit);
   DELETE FROM delete_log WHERE log_id = ANY (ARRAY(SELECT log_id FROM delete_log ORDER BY log_id LIMIT row_limit))
                                AND deleted_at_s < get_time() - (request->'delete_log_lifetime_s')::float8;
   PERFORM abort_uploads(ARRAY(SELECT file_id FROM uploads WHERE NOT is_aborted AND uptime_s < now_uptime_s - 86400));
@@ -77,5 +75,6 @@ BEGIN
     EXIT WHEN item_count >= row_limit;
   END LOOP;
   PERFORM expire_aborted_uploads(retry_cutoff_s);
+  PERFORM skip_frozen_xact_pages((request->'idempotency_key_lifetime_s')::float8);
   RETURN make_item_count(item_count);
 END $$;
