@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/audit.h"
+#include "admin/deleted_copies.h"
 #include "admin/metrics.h"
 #include "catalog/admin_operations.h"
+#include "catalog/class_operations.h"
+#include "catalog/media_operations.h"
 #include "catalog/name_operations.h"
 #include "catalog/stage_operations.h"
 #include "common/api.h"
@@ -192,6 +195,9 @@ Status start_admin_api(const node::NodeContext& context) {
   add_operator_routes<SetDrivesUp, AddTapes, SetTapesDisabled, RepackTapes, DeleteStageRequest, SetNodesDraining,
                       RemoveNodes, DefineStorageClass, RepairNames, SetDirectoryClass, SetDirectoryProtected>(
       context, Effect::change);
+  add_operator_routes<ListMigrations, ListPools, ListLibraries, ListDeletedFiles>(context, Effect::none);
+  add_operator_routes<StartMigration, RetireTapes, RemoveTapes, CreatePool, RemovePool, RemoveLibraries>(context, Effect::change);
+  add_deleted_copy_route(context);
   add_user_route<LookUpEntry>(context, kStatTarget);
   add_user_route<ListDirectory>(context, kListTarget);
   add_user_route<GetDirectoryUsage>(context, kUsageTarget);

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "catalog/admin_operations.h"
+#include "catalog/media_operations.h"
 #include "common/api.h"
 #include "common/clock.h"
 #include "node/addressing.h"
@@ -27,6 +28,8 @@ Result<AuditPlan> plan_audit(const node::NodeContext& context) {
   AuditPlan plan;
   // A configured part that has never registered stays without a node.
   for (const LibraryConfig& library : context.config.libraries) plan[library.name];
+  for (const auto& library : FTA_TRY(context.get_catalog().call(catalog::ListLibraries{.selects_removed = true})))
+    plan.erase(library.name);
   for (const NodeConfig& node : context.config.nodes) {
     if (node.role == Role::buffer) plan[node.name];
   }

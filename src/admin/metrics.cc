@@ -48,7 +48,7 @@ catalog::ClusterStatus add_cluster_alarms(catalog::ClusterStatus status) {
 }
 
 std::string format_metrics(const catalog::ClusterStatus& status) {
-  const auto& [now_s, buffer, tape, queues, reclaim, drives, nodes, backups, counters, alarms] = status;
+  const auto& [now_s, buffer, tape, queues, reclaim, classes, drives, nodes, backups, counters, alarms] = status;
   const std::initializer_list<Sample> samples{
       {"buffer_capacity_bytes", buffer.capacity_bytes, "Capacity of the live buffer nodes."},
       {"buffer_used_bytes", buffer.used_bytes, "Bytes in replicas, evictable ones included."},
@@ -71,6 +71,8 @@ std::string format_metrics(const catalog::ClusterStatus& status) {
       {"pending_purges", reclaim.pending_purges, "Deleted directories and file lists that await the purge."},
       {"oldest_delete_age_seconds", reclaim.oldest_delete_age_s.value_or(0), "Age of the oldest unreclaimed delete."},
       {"reclaim_deadline_seconds", reclaim.deadline_s, "The setting reclaim_deadline_s."},
+      {"mismatched_files", classes.mismatched_files, "Files whose class differs from their directory's."},
+      {"migrating_files", classes.migrating_files, "Files that a migration is giving another class."},
       {"drives", drives.total_count, "Registered drives."},
       {"usable_drives", drives.usable_count, "Drives that are up, not faulty, and on a live server."},
       {"busy_drives", drives.busy_count, "Drives with a mount."},

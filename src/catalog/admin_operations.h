@@ -41,7 +41,7 @@ struct SetDrivesUp {
 };
 
 // The first that applies. A `lost` tape is missing or shorter than its record.
-BOOST_DEFINE_ENUM_CLASS(TapeState, disabled, lost, repacking, scratch, full, filling)
+BOOST_DEFINE_ENUM_CLASS(TapeState, retired, retiring, disabled, lost, repacking, scratch, full, filling)
 
 struct TapeRow {
   TapeId tape_id;
@@ -70,7 +70,7 @@ struct DescribeTapes {
   FTA_FIELDS(DescribeTapes, names, library, pool, after_tape_id, limit)
 };
 
-// Adds blank tapes, numbered after the library's last, and returns their names. Creates the pool if it is new. Errors:
+// Adds blank tapes, numbered after the library's last, and returns their names. Errors:
 // invalid_argument, if two pools of a storage class would then share a failure domain.
 struct AddTapes {
   FTA_OPERATION(add_blank_tapes, single, std::vector<std::string>)
@@ -205,11 +205,12 @@ struct ExplainFile {
 };
 
 struct DeleteRecord {
+  int64_t delete_id = 0;  // The paths of one request share it.
   double deleted_at_s = 0;
   std::string user;
   std::string operation;  // delete, delete_directory or replace
   std::string path;
-  FTA_FIELDS(DeleteRecord, deleted_at_s, user, operation, path)
+  FTA_FIELDS(DeleteRecord, delete_id, deleted_at_s, user, operation, path)
 };
 
 // The latest deletes of `path`, of anything below it, and of the directories above it, from the newest.

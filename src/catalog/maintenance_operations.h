@@ -18,6 +18,7 @@ struct MaintenanceStep {
 // purge_deleted            drops the jobs, pins, replicas and segments of deleted files, and walks deleted directories
 // sweep_repairs            reconciles the files of a node that died or returned
 // sweep_repacks            turns the segments of a repacking tape, and damaged segments, into jobs; detaches lost ones
+// sweep_classes            finds the files whose class differs from their directory's, and migrates them
 // reclaim_tapes            makes unmounted tapes with no live segment scratch; truncates lost ones to their prefix
 // expire_pins              drops pins whose lifetime has passed
 // grant_pins               completes the stage requests of files on disk that waited for pin budget
@@ -27,7 +28,7 @@ struct MaintenanceStep {
 // fail_unloadable_recalls  fails the stage requests of files none of whose tapes can be loaded
 // purge_removed_nodes      drops the replicas and notices of removed nodes
 // rewrite_moved_links      writes the second record of each moved name again, in a transaction of its own (R10)
-BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, reclaim_tapes, expire_pins,
+BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, sweep_classes, reclaim_tapes, expire_pins,
                         grant_pins, resume_deferred, lower_future_times, reassign_recalls, fail_unloadable_recalls,
                         purge_removed_nodes, rewrite_moved_links)
 
@@ -39,7 +40,8 @@ struct ExpireRecords {
   double idempotency_key_lifetime_s = 0;
   double stage_request_lifetime_s = 0;
   double delete_log_lifetime_s = 0;
-  FTA_FIELDS(ExpireRecords, term, limit, idempotency_key_lifetime_s, stage_request_lifetime_s, delete_log_lifetime_s)
+  double reclaim_deadline_s = 0;  // The lifetime of the lists of purged files.
+  FTA_FIELDS(ExpireRecords, term, limit, idempotency_key_lifetime_s, stage_request_lifetime_s, delete_log_lifetime_s, reclaim_deadline_s)
 };
 
 struct IndexStatement {

@@ -9,6 +9,9 @@
 
 namespace fta::catalog {
 
+// The request_file_count that queue_recalls gives to a job that only a class migration needs.
+inline constexpr int64_t kMigrationFileCount = 2'000'000'000;
+
 // kind            key   jobs
 // recall          tape  one user's recalls; the user is empty for repack and repair
 // archive         pool  new files that can be claimed
@@ -34,6 +37,9 @@ struct QueueSummary {
   int64_t min_file_bytes = 0;
   FTA_FIELDS(QueueSummary, kind, key, user, job_count, byte_count, oldest_at_s, max_file_bytes, min_position,
              max_position, min_request_file_count, min_file_bytes)
+
+  // True if only class migrations need these recalls, so that they have no deadline. 
+  bool is_migration() const { return min_request_file_count == kMigrationFileCount; }
 };
 
 struct MountInfo {
@@ -62,7 +68,8 @@ struct DriveInfo {
 struct PoolName {
   PoolId pool_id;
   std::string name;
-  FTA_FIELDS(PoolName, pool_id, name)
+  int64_t migration_bytes = 0;  // The space that class migrations will take, which ingest must leave.
+  FTA_FIELDS(PoolName, pool_id, name, migration_bytes)
 };
 
 struct SchedulerView {

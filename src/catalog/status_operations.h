@@ -67,6 +67,16 @@ struct ReclaimStatus {
   FTA_FIELDS(ReclaimStatus, pending_purges, repacking_tape_count, oldest_delete_age_s, deadline_s)
 };
 
+// The counts are exact when pending_scans is zero.
+struct ClassStatus {
+  int64_t mismatched_files = 0;  // Their class differs from their directory's.
+  int64_t mismatched_bytes = 0;
+  int64_t migrating_files = 0;
+  int64_t migrating_bytes = 0;
+  int64_t pending_scans = 0;
+  FTA_FIELDS(ClassStatus, mismatched_files, mismatched_bytes, migrating_files, migrating_bytes, pending_scans)
+};
+
 struct DriveCounts {
   int64_t total_count = 0;
   int64_t usable_count = 0;  // Up, not faulty, and on a live server.
@@ -101,12 +111,13 @@ struct ClusterStatus {
   TapeStatus tape;
   QueueStatus queues;
   ReclaimStatus reclaim;
+  ClassStatus classes;
   DriveCounts drives;
   NodeCounts nodes;
   std::vector<BackupStatus> backups;
   std::map<std::string, double> counters;  // NodeReport::counters over all incarnations, as of their last heartbeat.
   std::vector<Alarm> alarms;
-  FTA_FIELDS(ClusterStatus, now_s, buffer, tape, queues, reclaim, drives, nodes, backups, counters, alarms)
+  FTA_FIELDS(ClusterStatus, now_s, buffer, tape, queues, reclaim, classes, drives, nodes, backups, counters, alarms)
 };
 
 // One snapshot. Its cost depends on the number of tapes, queues and damaged copies, not on the number of files.

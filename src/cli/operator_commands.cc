@@ -3,59 +3,13 @@
 
 #include "auth/token_authority.h"
 #include "catalog/name_operations.h"
-#include "cli/command_set.h"
+#include "cli/admin_calls.h"
 #include "cli/reports.h"
 #include "cli/tape_dump.h"
 #include "launcher/cluster.h"
 
 namespace fta::cli {
 namespace {
-
-// Adds a command whose options are parsed into `operation`, and which prints its response with `print`.
-template <class Operation, class Printer>
-CLI::App& add_call(CommandSet& commands, CLI::App& parent, const char* name, const char* description,
-                   const Operation& operation, Printer print) {
-  return commands.add_command(parent, name, description, [&operation, print](const Session& session) -> Status {
-    const auto response = FTA_TRY(session.client.call_admin(operation));
-    session.print_outcome(to_json(response), print(response));
-    return {};
-  });
-}
-
-template <class Operation>
-CLI::App& add_listing(CommandSet& commands, CLI::App& parent, const char* name, const char* description,
-                      const Operation& operation) {
-  return commands.add_command(parent, name, description, [&operation](const Session& session) {
-    return session.print_rows(session.client.call_admin(operation));
-  });
-}
-
-// Adds a command that applies `operation` to the NAME arguments, and prints "2 NOUNs STATE".
-template <class Operation>
-CLI::App& add_change(CommandSet& commands, CLI::App& parent, const char* name, const char* description,
-                     Operation initial, const char* noun, const char* state) {
-  Operation& operation = commands.make_options<Operation>() = std::move(initial);
-  const auto change_names = [&operation, noun, state](const Session& session) -> Status {
-    const auto outcome = FTA_TRY(session.client.call_admin<Operation, NameListOutcome>(operation));
-    Progress progress(std::ssize(operation.names), 0, noun);
-    for (const NameFailure& failure : outcome.failed) progress.add_failure(failure.name, {failure.code, failure.error});
-    Status status = progress.report_outcome();
-    session.print_outcome(to_json(catalog::ItemCount{outcome.item_count}),
-                          fmt::format("{} {}", format_count(outcome.item_count, noun), state));
-    return status;
-  };
-  CLI::App& command = commands.add_command(parent, name, description, change_names);
-  CLI::Option* names = command.add_option("NAME", operation.names);
-  if constexpr (requires { operation.selects_all; }) {
-    command.add_flag("--all", operation.selects_all, "Select all")->excludes(names);
-    command.parse_complete_callback([&operation] {
-      if (operation.names.empty() && !operation.selects_all) throw CLI::RequiredError("NAME or --all");
-    });
-  } else {
-    names->required();
-  }
-  return command;
-}
 
 void add_report_commands(CLI::App& app, CommandSet& commands) {
   commands.add_command(app, "status", "Show the buffer, the tapes, the queues and the alarms", show_status);
@@ -108,7 +62,7 @@ void add_tape_commands(CLI::App& tape, CommandSet& commands) {
   });
   add.add_option("--library", addition.library)->required();
   add.add_option("--count", addition.tape_count)->required()->check(CLI::PositiveNumber);
-  add.add_option("--pool", addition.pool, "Default: the library's first pool. A new name creates a pool");
+  add.add_option("--pool", addition.pool, "Default: the library's first pool");
   add.add_option("--capacity", addition.capacity_bytes, "Default: that of the library's last tape")
       ->transform(make_unit_parser("capacity_bytes"));
 
@@ -247,10 +201,11 @@ void add_operator_commands(CLI::App& app, CommandSet& commands) {
   add_report_commands(app, commands);
   add_protection_commands(app, commands);
   add_drive_commands(CommandSet::add_group(app, "drive", "List drives, and set them up or down"), commands);
-  add_tape_commands(CommandSet::add_group(app, "tape", "List, add, disable, repack and dump tapes"), commands);
+  add_tape_commands(CommandSet::add_group(app, "tape", "List, add, disable, repack, retire, remove and dump tapes"), commands);
   add_queue_commands(CommandSet::add_group(app, "queue", "List queues, and cancel stage requests"), commands);
   add_node_commands(CommandSet::add_group(app, "node", "List, drain and remove nodes"), commands);
-  add_class_commands(CommandSet::add_group(app, "class", "List, define and set storage classes"), commands);
+  add_class_commands(CommandSet::add_group(app, "class", "List, define and set storage classes, and migrate files"), commands);
+  add_media_commands(app, commands);
   add_token_commands(CommandSet::add_group(app, "token", "Create tokens"), commands);
 }
 

@@ -19,7 +19,7 @@ struct NodeRow {
 std::string format_oldest(std::optional<double> age_s) { return age_s ? ", oldest " + format_duration(*age_s) : ""; }
 
 std::string format_status(const catalog::ClusterStatus& status) {
-  const auto& [now_s, buffer, tape, queues, reclaim, drives, nodes, backups, counters, alarms] = status;
+  const auto& [now_s, buffer, tape, queues, reclaim, classes, drives, nodes, backups, counters, alarms] = status;
   std::string text = fmt::format("Buffer    {} of {} used; {} available to uploads; {} pinned\n",
                                  format_bytes(buffer.used_bytes), format_bytes(buffer.capacity_bytes),
                                  format_bytes(buffer.ingest_available_bytes), format_bytes(buffer.pinned_bytes));
@@ -38,6 +38,11 @@ std::string format_status(const catalog::ClusterStatus& status) {
       fmt::format("Reclaim   {} dead{} (deadline {}); {} repacking; {} pending\n", format_bytes(tape.dead_bytes),
                   format_oldest(reclaim.oldest_delete_age_s), format_duration(reclaim.deadline_s),
                   format_count(reclaim.repacking_tape_count, "tape"), format_count(reclaim.pending_purges, "purge"));
+  if (classes.mismatched_files > 0 || classes.pending_scans > 0) {
+    text += fmt::format("Classes   {} ({}) not in their directory's class{}; {} migrating\n",
+                        format_count(classes.mismatched_files, "file"), format_bytes(classes.mismatched_bytes),
+                        classes.pending_scans > 0 ? " so far" : "", classes.migrating_files);
+  }
   text +=
       fmt::format("Drives    {} of {} usable, {} busy\n", drives.usable_count, drives.total_count, drives.busy_count);
   for (const catalog::BackupStatus& backup : backups) {

@@ -1,9 +1,8 @@
 #include "cli/tape_dump.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 
+#include "cli/extraction.h"
 #include "cli/session.h"
 #include "common/path.h"
 #include "tape/cartridge_reader.h"
@@ -24,24 +23,13 @@ struct FileRow {
 };
 
 Status extract_file(const tape::CartridgeReader& reader, const FileRow& row, const fs::path& output_directory) {
-  // The tape is input like any other: its paths must not leave output_directory.
-  fs::path output_path = output_directory / FTA_TRY(normalize_path(row.path)).substr(1);
-  std::error_code error;
-  fs::create_directories(output_path.parent_path(), error);
-  if (error)
-    return make_error(ErrorCode::io_error, "create {}: {}", output_path.parent_path().string(), error.message());
-  if (fs::exists(output_path, error)) output_path += fmt::format(".{}", row.position);
-  if (fs::exists(output_path, error)) return make_error(ErrorCode::already_exists, "{} exists", output_path.string());
-
-  const fs::path partial_path = output_path.parent_path() / fmt::format(".fta-{}.partial", row.file_id);
-  const File file = FTA_TRY(File::open(partial_path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, 0666));
-  int64_t offset = 0;
-  const auto header = reader.extract_file(row.position, [&](std::string_view data) {
-    return file.write_at(std::exchange(offset, offset + std::ssize(data)), data);
+  return write_extracted_file(output_directory, row.path, row.position, [&](const File& file) -> Status {
+    int64_t offset = 0;
+    FTA_TRY(reader.extract_file(row.position, [&](std::string_view data) {
+      return file.write_at(std::exchange(offset, offset + std::ssize(data)), data);
+    }));
+    return {};
   });
-  if (header) return rename_file(partial_path, output_path);
-  FTA_TRY(remove_file(partial_path));
-  return tl::unexpected(header.error());
 }
 
 }  // namespace

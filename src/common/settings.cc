@@ -127,6 +127,10 @@ Status validate_settings(const Settings& settings) {
       return make_error(ErrorCode::invalid_argument, "{} is {}, but must be at least {}", key, value, minimum);
     }
   }
+  if (constexpr double kMaxGraceFraction = 0.5; settings.delete_grace_fraction > kMaxGraceFraction) {
+    return make_error(ErrorCode::invalid_argument, "delete_grace_fraction is {}, but must be at most {}",
+                      settings.delete_grace_fraction, kMaxGraceFraction);
+  }
   if (settings.tls_certificate_file.empty() != settings.tls_key_file.empty()) {
     return make_error(ErrorCode::invalid_argument, "tls_certificate_file and tls_key_file must be set together");
   }

@@ -31,6 +31,7 @@ constexpr Task kTasks[] = {
     {MaintenanceFunction::purge_deleted, 1, 1000, WakeUp::purge, 180},
     {MaintenanceFunction::sweep_repairs, 0.2, 200, WakeUp::repairs},
     {MaintenanceFunction::sweep_repacks, 0.2, 200, WakeUp::repacks},
+    {MaintenanceFunction::sweep_classes, 0.2, 500, WakeUp::repacks},
     {MaintenanceFunction::reclaim_tapes, 0.25, 0, WakeUp::reclaim},
     {MaintenanceFunction::expire_pins, 0.5, 1000},
     {MaintenanceFunction::resume_deferred, 0.5, 1000},
@@ -66,7 +67,7 @@ MaintenanceTasks::MaintenanceTasks(catalog::Membership& membership, const Settin
                [&catalog, task, term](const auto&) { return run_step(catalog, task, term); });
   }
   const catalog::ExpireRecords expiry{term, 2000, settings.idempotency_key_lifetime_s,
-                                      settings.stage_request_lifetime_s, settings.delete_log_lifetime_s};
+                                      settings.stage_request_lifetime_s, settings.delete_log_lifetime_s, settings.reclaim_deadline_s};
   start_task(catalog::ExpireRecords::kFunction, kSlowPollIntervalS, {},
              [&catalog, expiry](const auto&) { return catalog.call(expiry); });
   start_task("rebuild_next_index", kIndexCheckIntervalS, {}, [&catalog, term](const std::stop_token& stop) {

@@ -98,7 +98,10 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
   for (const catalog::TapeInfo& tape : view.tapes) apply_tape(tape, rate_weight);
   for (const QueueSummary& queue : view.queues) apply_queue(queue, rate_weight);
   for (catalog::PoolName& pool : view.pools) {
-    if (const auto entry = pools.find(pool.pool_id); entry != pools.end()) entry->second.name = std::move(pool.name);
+    const auto entry = pools.find(pool.pool_id);
+    if (entry == pools.end()) continue;
+    entry->second.name = std::move(pool.name);
+    entry->second.migration_bytes = pool.migration_bytes;
   }
   apply_drives(std::move(view.drives));
   advance_expected_drives(elapsed_s);

@@ -494,6 +494,33 @@ TEST_F(PolicyTest, ErasesReclaimedTapesAndTails) {
   EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(reclaimed.tape_id));
 }
 
+TEST_F(PolicyTest, ErasesAfterTheGracePeriodOrForAnOlderDelete) {
+  add_drives(1);
+  catalog::TapeInfo& tape = add_scratch_tapes(5);
+  tape.dead_bytes = 1;
+  tape.oldest_delete_at_s = tape.last_purge_at_s = view.now_s;
+  view.now_s += settings.reclaim_deadline_s / 12 - 1;
+  EXPECT_THAT(decide_tapes(MountKind::erase), IsEmpty());
+  view.now_s += 2;
+  EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));
+  tape.last_purge_at_s = view.now_s;
+  EXPECT_THAT(decide_tapes(MountKind::erase), IsEmpty());
+  tape.oldest_delete_at_s = view.now_s - 0.7 * settings.reclaim_deadline_s;
+  EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));
+}
+
+TEST_F(PolicyTest, MigrationReadsYieldToARepackThatIsDue) {
+  add_drives(1);
+  add_scratch_tapes(20);
+  add_queue(catalog::QueueKind::recall, add_written_tape().tape_id.value, "", 50, 1000).min_request_file_count =
+      catalog::kMigrationFileCount;
+  catalog::TapeInfo& tape = add_written_tape();
+  delete_bytes(tape, 0.5, 0.93 * settings.reclaim_deadline_s);
+  tape.is_repacking = true;
+  add_queue(catalog::QueueKind::recall, tape.tape_id.value, "", 20);
+  EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(tape.tape_id));
+}
+
 TEST_F(PolicyTest, VerifiesAfterTheIntervalAndYieldsToUsers) {
   add_drives(1);
   const TapeId tape_id = add_written_tape().tape_id;

@@ -20,14 +20,16 @@ PoolSpace measure_pool_space(const PoolState& pool) {
   int64_t total_bytes = 0;
   int64_t returning_bytes = 0;  // The capacity that the running repacks will free.
   for (const TapeState* tape : pool.tapes) {
-    space.max_capacity_bytes = std::max(space.max_capacity_bytes, tape->capacity_bytes);
+    const int64_t capacity_bytes = tape->is_retired ? 0 : tape->capacity_bytes;
+    space.tape_count += !tape->is_retired;
+    space.max_capacity_bytes = std::max(space.max_capacity_bytes, capacity_bytes);
     space.max_file_bytes = std::max(space.max_file_bytes, tape->max_file_bytes);
-    total_bytes += tape->capacity_bytes;
+    total_bytes += capacity_bytes;
     space.has_repack_mount |= tape->has_mount() && tape->drive->mount->is_repack;
     space.detached_bytes += tape->detached_bytes;
     space.repacking_bytes += tape->detached_bytes;
     if (tape->is_repacking && tape->is_modifiable()) {
-      returning_bytes += tape->capacity_bytes - tape->repack_position;
+      if (!tape->is_retired) returning_bytes += capacity_bytes - tape->repack_position;
       ++space.repacking_count;
       space.repacking_bytes += get_live_length(*tape);
     }
@@ -45,10 +47,10 @@ PoolSpace measure_pool_space(const PoolState& pool) {
   const int64_t tape_bytes = std::max<int64_t>(1, space.max_capacity_bytes);
   const int64_t unused_end_bytes = space.repacking_bytes / tape_bytes * space.max_file_bytes;
   const int64_t needed_count = (space.repacking_bytes + unused_end_bytes + tape_bytes - 1) / tape_bytes;
-  const int64_t tape_count = pool.tapes.size();
+  const int64_t tape_count = space.tape_count;
   space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / 200, needed_count);
   const int64_t next_repack_bytes = std::min(space.max_capacity_bytes, total_bytes - space.max_capacity_bytes);
-  space.reserved_bytes = space.repacking_bytes + std::max<int64_t>(0, next_repack_bytes - returning_bytes);
+  space.reserved_bytes = space.repacking_bytes + pool.migration_bytes + std::max<int64_t>(0, next_repack_bytes - returning_bytes);
   return space;
 }
 

@@ -158,7 +158,10 @@ void add_read_demands(const ClusterState& state, const ReclaimPlan& plan, const 
     demand.bulk_fraction = get_bulk_fraction(state, *demand.queue, backlogs[demand.queue->user]);
     demand.priority =
         get_read_priority(state, demand, std::lerp(interactive_wait_s, bulk_wait_s, demand.bulk_fraction));
-    if (demand.is_repack) {
+    if (demand.queue->is_migration() && !demand.tape->is_repacking) {
+      demand.priority = std::min(demand.priority / 4, kMaxEarlyRepackPriority);
+      repack_demands.push_back(demand);
+    } else if (demand.is_repack) {
       demand.priority = std::max(
           plan.get_priority(demand.tape->tape_id),
           std::min(demand.priority / 4, is_paced(*demand.tape) ? kMaxEarlyRepackPriority : kMaxRepairPriority));

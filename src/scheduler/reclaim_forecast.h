@@ -37,6 +37,10 @@ bool should_keep_prefix(const ClusterState& state, const PoolSpace& space);
 // The deadline of the tape's oldest delete, or of a delete now. It is earlier if another repack must follow.
 double get_deadline_at_s(const ClusterState& state, const TapeState& tape);
 
+// The time for which an erase or a write should still spare the deleted files after the tape's end of data, so that an
+// operator can extract them. Zero if there are none, or if the deadline of an older delete needs the erase.
+double get_grace_left_s(const ClusterState& state, const TapeState& tape);
+
 bool is_past_latest_start(const ClusterState& state, const ReclaimTask& task);
 
 // The time until the safety margin before `deadline_at_s` begins. Can be negative.

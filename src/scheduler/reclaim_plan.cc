@@ -150,6 +150,7 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     if (space.free_bytes < space.reserved_bytes) plan.overcommitted_pool_ids.insert(pool_id);
     if (!is_exhausted(space)) continue;
     plan.exhausted_pool_ids.insert(pool_id);
+    if (space.tape_count == 0 && pool.ingest_queue.job_count == 0) continue;  // All its tapes are retired.
     plan.alarms.push_back(fmt::format("pool {} has no scratch tape for new files ({} held back for repack)", pool.name,
                                       space.scratch_count));
   }
@@ -157,6 +158,7 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
   plan.guarantee = ReclaimGuarantee(state, tasks);
   for (const ReclaimTask& task : tasks) {
     const TapeState& tape = *task.tape;
+    if (get_grace_left_s(state, tape) > 0) continue;
     const bool is_late = is_past_latest_start(state, task);
     const double drive_multiple = tape.dead_bytes > 0 ? get_drive_multiple(state, task) : 0;
     if (drive_multiple > 0) starter.try_start(tape, drive_multiple);

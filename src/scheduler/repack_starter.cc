@@ -17,7 +17,7 @@ bool fits_in_any_order(const PoolSpace& space, const TapeState& tape) {
   const int64_t needed_bytes = space.repacking_bytes + get_live_length(tape);
   const bool has_most_space = get_repack_target_bytes(tape) == space.largest_free_bytes[0];
   if (needed_bytes <= space.largest_free_bytes[has_most_space ? 1 : 0]) return true;
-  const int64_t filled_count = space.partial_count + needed_bytes / space.max_capacity_bytes;
+  const int64_t filled_count = space.partial_count + needed_bytes / std::max<int64_t>(1, space.max_capacity_bytes);
   return fits_in_bytes(space, tape, filled_count * space.max_file_bytes);
 }
 

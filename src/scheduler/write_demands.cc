@@ -107,7 +107,7 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   // A repack has taken a spare tape, and needs what is left of it.
   if (scratch_count < 0 && space.repacking_count > 0) return {};
 
-  std::vector<std::pair<std::array<int64_t, 7>, const TapeState*>> ranked_tapes;
+  std::vector<std::pair<std::array<int64_t, 8>, const TapeState*>> ranked_tapes;
   for (const TapeState* tape : pool.tapes) {
     if (!tape->is_appendable() || (tape->drive != nullptr && !tape->is_loaded_and_idle())) continue;
     if (!state.is_mountable(*tape)) continue;
@@ -124,7 +124,9 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
     const bool is_same_kind = tape->is_scratch || tape->is_repack_target == is_repack;
     const int64_t preferred_bytes =
         tape->is_scratch ? tape->capacity_bytes + (tape->dead_bytes > 0) : tape->end_position;
-    ranked_tapes.push_back({{!is_suitable, is_small, tape->drive == nullptr, tape->is_scratch, !is_same_kind,
+    // Only a pool with no other suitable tape overwrites deleted files in their grace period.
+    const int64_t grace_left_ms = std::ceil(1000 * get_grace_left_s(state, *tape));
+    ranked_tapes.push_back({{!is_suitable, grace_left_ms, is_small, tape->drive == nullptr, tape->is_scratch, !is_same_kind,
                              -preferred_bytes, tape->tape_id.value},
                             tape});
   }

@@ -143,6 +143,7 @@ void ModelCatalog::remove_segment(ModelFile& file, size_t pool_index) {
   --tape.info.live_file_count;
   tape.info.live_bytes -= file.size;
   add_dead_bytes(tape, copy.position, file.size);
+  if (file.is_deleted) tape.info.last_purge_at_s = now_s;
   if (file.is_deleted) report.counts["deleted_tape_bytes"] += file.size;
 }
 

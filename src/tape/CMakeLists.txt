@@ -1,1 +1,1 @@
-fta_add_module(tape LIBRARIES fta_buffer fta_catalog fta_common fta_node TEST_LIBRARIES rapidcheck)
+fta_add_module(tape LIBRARIES fta_buffer fta_catalog fta_common fta_http fta_node TEST_LIBRARIES rapidcheck)

@@ -21,6 +21,8 @@ class CartridgeReader {
   // `corrupt`, after visiting the files before it, at a damaged header or an incomplete last file.
   Status list_files(const std::function<Status(int64_t position, const FileHeader&)>& visit) const;
 
+  Result<FileHeader> read_file_header(int64_t position) const { return read_header(make_source(position)); }
+
   // Passes the verified content of the file at `position` to `sink`. After an error, discard what `sink` has received.
   Result<FileHeader> extract_file(int64_t position, const ByteSink& sink) const;
 

@@ -10,6 +10,7 @@
 #include "common/random.h"
 #include "node/audit_route.h"
 #include "tape/drive_worker.h"
+#include "tape/extraction_route.h"
 #include "tape/library_audit.h"
 #include "tape/shared_scan.h"
 #include "tape/simulated_drive.h"
@@ -184,6 +185,7 @@ Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context
   const auto registration =
       FTA_TRY(catalog::retry_while_unavailable([&] { return context.get_catalog().call(request); }));
   FTA_TRY(catalog::retry_while_unavailable([&] { return ensure_library_scan(context, *library, started_at_s); }));
+  add_extraction_route(context, *library);
   node::add_audit_route(context, [&context, library](bool is_deep, const std::stop_token& stop) {
     return audit_library(context, *library, is_deep, stop);
   });

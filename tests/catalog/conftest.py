@@ -128,8 +128,9 @@ class Catalog(Session):
         self.require("get_scheduler_view", term=self.term, last_tick=0, pin_limit_bytes=int(total_bytes))
 
     def maintain(self):
-        for function in ("purge_deleted", "sweep_repairs", "sweep_repacks", "reclaim_tapes", "expire_pins",
-                         "grant_pins", "reassign_recalls", "fail_unloadable_recalls", "purge_removed_nodes"):
+        for function in ("purge_deleted", "sweep_repairs", "sweep_repacks", "sweep_classes", "reclaim_tapes",
+                         "expire_pins", "grant_pins", "reassign_recalls", "fail_unloadable_recalls",
+                         "purge_removed_nodes"):
             while self.require(function, term=self.term, limit=2)["item_count"]:
                 pass
 

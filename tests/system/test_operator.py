@@ -195,6 +195,7 @@ def test_draining_node_that_dies_during_its_restart_is_not_drained(cluster):
 def test_storage_class_selects_the_pools(shared_cluster):
     cluster = shared_cluster
     add_tapes = ["tape", "add", "--library=library-0"]
+    cluster.run_fta("pool", "create", "cold")
     added_names = cluster.run_fta_json(*add_tapes, "--pool=cold", "--count=8", "--capacity=2GB")
     tapes = cluster.run_fta_json("tape", "ls", "--pool", "cold")
     assert [(tape["name"], tape["capacity_bytes"]) for tape in tapes] == [(name, 2 * 10**9) for name in added_names]

@@ -12,7 +12,7 @@ BEGIN
   RETURN jsonb_build_object(
     'has_run', library IS NOT NULL OR EXISTS (SELECT FROM nodes WHERE name = owner_name AND role = owner_kind),
     'tapes', ARRAY(SELECT jsonb_build_object('name', name, 'length', least(end_position, intact_length))
-                   FROM tapes WHERE library_id = library));
+                   FROM tapes WHERE library_id = library AND NOT is_removed));
 END $$;
 
 CREATE FUNCTION register_disk(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$

@@ -38,6 +38,14 @@ BEGIN
   RETURN (SELECT healthy_copy_count FROM file_conditions WHERE has_key(file_id, id));
 END $$;
 
+-- For a migrating file, whose further copies do not count.
+CREATE FUNCTION has_copies_of_class(id bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE copy_count int := (SELECT cardinality(pool_ids) FROM file_conditions WHERE has_key(file_id, id));
+BEGIN
+  RETURN (SELECT count(*) = copy_count FROM tape_copies
+          WHERE has_key(file_id, id) AND is_healthy AND copy_number <= copy_count);
+END $$;
+
 -- P1, P4: has_all_copies is the condition for reporting a file as archived. An eviction needs file_safety too. A rare
 -- branch calls a function, because every subquery is initialized even if no row needs it.
 CREATE VIEW file_states AS
@@ -47,7 +55,8 @@ SELECT *, (SELECT CASE WHEN size = 0 THEN 'none'
                        WHEN has_replica THEN 'disk'
                        WHEN has_replica IS NULL AND count_healthy_copies(file_id) = 0 THEN 'lost' ELSE 'unavailable' END
            FROM (SELECT is_on_disk has_replica OFFSET 0) disk) locality
-FROM (SELECT *, healthy_copy_count = cardinality(pool_ids) has_all_copies FROM file_conditions) conditions;
+FROM (SELECT *, CASE WHEN copy_pool_ids IS NULL THEN healthy_copy_count = cardinality(pool_ids)
+                     ELSE has_copies_of_class(file_id) END has_all_copies FROM file_conditions) conditions;
 
 CREATE FUNCTION get_locality(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -85,15 +94,21 @@ END $$;
 -- is_rerouting a job leaves its copy for an equally good one that can be read.
 CREATE FUNCTION queue_recalls(file_ids bigint[], is_rerouting boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  -- The request_file_count of a job without a user. See QueueSummary::is_migration.
+  repack_file_count CONSTANT bigint := 1e9;
+  migration_file_count CONSTANT bigint := 2e9;
   blocked_users text[] := get_blocked_users();
   costs jsonb := (SELECT jsonb_object_agg(tape_id, get_read_cost(tape_id))
                   FROM (SELECT DISTINCT tape_id + 0 tape_id FROM segments WHERE file_id = ANY (file_ids) AND detached_tape_id IS NULL) used);
 BEGIN
   INSERT INTO recall_jobs AS queued (file_id, tape_id, position, size, created_at_s, user_name, request_file_count, shared_users)
-  SELECT file_id, tape_id, position, size, get_time(), coalesce(owner.user_name, ''), coalesce(owner.file_count, 1e9),
+  SELECT file_id, tape_id, position, size, get_time(), coalesce(owner.user_name, ''),
+         coalesce(owner.file_count, CASE WHEN copy_pool_ids IS NULL OR is_repacking THEN repack_file_count
+                                         WHEN has_copies_of_class(file_id) THEN migration_file_count
+                                         ELSE repack_file_count END),
          (SELECT array_agg(DISTINCT user_name) FROM stage_files WHERE file_id = files.file_id HAVING min(user_name) <> max(user_name))
   FROM files CROSS JOIN LATERAL (
-    SELECT tape_id, position
+    SELECT tape_id, position, is_repacking
     FROM (SELECT *, (costs->(tape_id::text))::int cost,
                  (SELECT count(*) > 0 FROM recall_jobs
                   WHERE file_id = copy.file_id AND tape_id + 0 = copy.tape_id AND position + 0 = copy.position) is_current
@@ -129,12 +144,14 @@ BEGIN
          array_agg(file_id) FILTER (WHERE is_on_disk AND is_waiting) to_pin,
          array_agg(file_id) FILTER (WHERE is_on_disk IS NULL AND lacks_copy) to_check_for_loss,
          array_agg(file_id) FILTER (WHERE needs_recall) to_recall,
+         array_agg(file_id) FILTER (WHERE is_migrating) to_switch,
          array_agg(file_id) FILTER (WHERE has_recall_job AND NOT needs_recall) to_dequeue,
          array_agg(file_id) FILTER (WHERE needs_recall AND is_on_disk IS NULL AND NOT has_tape_copy) to_fail,
          array_agg(file_id) FILTER (WHERE is_on_disk IS NOT NULL) to_notify
   INTO ids
-  FROM (SELECT file_id, is_on_disk, is_waiting, has_recall_job,
-               cardinality(current_copy_numbers) < cardinality(pool_ids) lacks_copy
+  FROM (SELECT file_id, is_on_disk, is_waiting, has_recall_job, copy_pool_ids IS NOT NULL is_migrating,
+               CASE WHEN copy_pool_ids IS NULL THEN cardinality(current_copy_numbers) < cardinality(pool_ids)
+                    ELSE list_missing_copies(file_id) <> '{}' END lacks_copy
         FROM file_states WHERE file_id = ANY (file_ids) AND size > 0 OFFSET 0) state,
        LATERAL (SELECT is_on_disk IS NOT TRUE AND (is_waiting IS NOT NULL OR lacks_copy) needs_recall,
                        (SELECT count(*) > 0 FROM tape_copies WHERE file_id = state.file_id) has_tape_copy) derived;
@@ -148,6 +165,7 @@ BEGIN
     -- A mount may have read its job's data already.
     DELETE FROM archive_jobs WHERE file_id = ANY (ids.to_fail) AND mount_id + 0 IS NULL;
   END IF;
+  IF ids.to_switch IS NOT NULL THEN PERFORM queue_copied_files(ids.to_switch); END IF;
   IF ids.to_notify IS NOT NULL THEN PERFORM notify_replicas(ids.to_notify); END IF;
 END $$;
 
@@ -162,15 +180,17 @@ BEGIN
   INSERT INTO archive_jobs (file_id, copy_number, pool_id, size, dataset_id, created_at_s, is_repack)
   SELECT file_id, copy_number, pool_id, size, dataset_id, get_time(),
          is_archived OR (SELECT count(*) > 0 FROM segments WHERE file_id = file_states.file_id AND copy_number = copies.copy_number)
-  FROM file_states, unnest(pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
+  FROM file_states, unnest(coalesce(copy_pool_ids, pool_ids)) WITH ORDINALITY copies (pool_id, copy_number)
   WHERE file_id = ANY (file_ids) AND copy_number <> ALL (current_copy_numbers)
+        AND (copy_pool_ids IS NULL OR copy_number = ANY (list_missing_copies(file_id)))
   ON CONFLICT DO NOTHING;
 END $$;
 
 -- Updates the tapes' totals for removed segments, given as parallel arrays of their columns and sizes. A detached
--- segment already counts as dead bytes.
+-- segment already counts as dead bytes. is_purge starts the tapes' grace period.
 CREATE FUNCTION record_dead_segments(tape_ids int[], detached_tape_ids int[], positions bigint[], sizes bigint[],
-                                     deleted_at_s float8) RETURNS void LANGUAGE plpgsql AS $$
+                                     deleted_at_s float8, is_purge boolean DEFAULT false)
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE total record;
 BEGIN
   FOR total IN SELECT tape_id, detached_tape_id, count(*) file_count, sum(size) byte_count, min(position) min_position
@@ -184,6 +204,7 @@ BEGIN
       UPDATE tapes SET live_file_count = live_file_count - total.file_count, live_bytes = live_bytes - total.byte_count,
                        dead_bytes = dead_bytes + total.byte_count,
                        oldest_delete_at_s = least(oldest_delete_at_s, deleted_at_s),
+                       last_purge_at_s = CASE WHEN is_purge THEN get_time() ELSE last_purge_at_s END,
                        first_dead_position = least(first_dead_position, total.min_position),
                        prefix_delete_at_s = least(prefix_delete_at_s,
                                                   CASE WHEN total.min_position < repack_position THEN deleted_at_s END)

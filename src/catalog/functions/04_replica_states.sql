@@ -3,7 +3,9 @@
 -- R10: is_safe_on_tape needs the file's row, its segments and their tapes' rows to agree. A job to rewrite a copy that
 -- looks healthy and current is a second record of damage that a stale page can hide.
 CREATE VIEW file_safety AS
-SELECT *, is_archived AND pool_ids <@ ARRAY(
+SELECT *, is_archived AND pool_ids <@ confirmed_pool_ids
+          AND NOT (SELECT is_disputed FROM select_file_dispute(file_id)) is_safe_on_tape
+FROM (SELECT *, ARRAY(
   SELECT (SELECT pool_id FROM tapes
           WHERE has_key(tape_id, copy.tape_id) AND live_file_count > 0
                 AND copy.position + copy.length <= least(end_position, intact_length)
@@ -11,9 +13,8 @@ SELECT *, is_archived AND pool_ids <@ ARRAY(
                 AND ((is_repacking AND copy.position >= repack_position)
                      OR (SELECT count(*) = 0 FROM archive_jobs
                          WHERE file_id = copy.file_id AND copy_number = copy.copy_number)))
-  FROM segments copy WHERE has_key(file_id, file_states.file_id) AND NOT is_damaged)
-  AND NOT (SELECT is_disputed FROM select_file_dispute(file_id)) is_safe_on_tape
-FROM file_states;
+  FROM segments copy WHERE has_key(file_id, file_states.file_id) AND NOT is_damaged) confirmed_pool_ids
+      FROM file_states) confirmed;
 
 -- The state is null if the file's row is missing.
 CREATE VIEW replica_states AS

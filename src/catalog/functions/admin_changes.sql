@@ -11,7 +11,7 @@ RETURN CASE WHEN name !~ '^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$'
 
 CREATE FUNCTION check_tape_names(names text[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN check_names('tape', names, ARRAY(SELECT name FROM tapes WHERE name = ANY (names)));
+  RETURN check_names('tape', names, ARRAY(SELECT name FROM tapes WHERE name = ANY (names) AND NOT is_removed));
 END $$;
 
 CREATE FUNCTION check_directory(path text, id bigint) RETURNS jsonb LANGUAGE sql STABLE
@@ -104,21 +104,23 @@ DECLARE
 BEGIN
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM FROM cluster FOR UPDATE;
-  SELECT * INTO library FROM libraries WHERE name = request->>'library';
+  SELECT * INTO library FROM libraries WHERE name = request->>'library' AND NOT is_removed;
   SELECT * INTO last_tape FROM tapes WHERE library_id = library.library_id ORDER BY tape_id DESC LIMIT 1;
   capacity := coalesce(capacity, last_tape.capacity_bytes);
   pool_name := coalesce(pool_name, (SELECT name FROM pools WHERE pool_id = (
-    SELECT pool_id FROM tapes WHERE library_id = library.library_id ORDER BY tape_id LIMIT 1)));
+    SELECT pool_id FROM tapes WHERE library_id = library.library_id AND NOT is_retired ORDER BY tape_id LIMIT 1)));
   pool := (SELECT pool_id FROM pools WHERE name = pool_name);
   outcome := coalesce(
-    check_names('library', ARRAY[request->>'library'], ARRAY[library.name]), check_new_name('pool', coalesce(pool_name, '')),
+    check_names('library', ARRAY[request->>'library'], ARRAY[library.name]),
+    CASE WHEN pool_name IS NULL THEN make_error('invalid_argument', 'the library has no tape in service; name a pool')
+         WHEN pool IS NULL THEN make_error('not_found', format(
+           'there is no pool named "%s"; see `fta pool ls` and `fta pool create`', pool_name)) END,
     CASE WHEN tape_count NOT BETWEEN 1 AND 100000 THEN make_error('invalid_argument', format('tape_count is %s; expected 1 to 100000', tape_count))
          WHEN coalesce(capacity, 0) NOT BETWEEN 10000 AND 1e15
          THEN make_error('invalid_argument', format('capacity_bytes is %s; expected 10 kB to 1 PB', capacity)) END,
     (SELECT refusal FROM storage_classes, check_failure_domains(name, pool_ids, pool, library.library_id) refusal
      WHERE pool = ANY (pool_ids) AND refusal IS NOT NULL LIMIT 1));
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
-  IF pool IS NULL THEN INSERT INTO pools (name) VALUES (pool_name) RETURNING pool_id INTO pool; END IF;
   PERFORM add_tapes(library, pool, tape_count, capacity);
   RETURN store_outcome(request, fingerprint, to_jsonb(ARRAY(
     SELECT name FROM tapes WHERE library_id = library.library_id AND tape_id > coalesce(last_tape.tape_id, 0) ORDER BY tape_id)));
@@ -141,21 +143,5 @@ BEGIN
      FROM storage_classes WHERE name = class_name AND pool_ids <> new_pool_ids));
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   INSERT INTO storage_classes (name, pool_ids) VALUES (class_name, new_pool_ids) ON CONFLICT DO NOTHING;
-  RETURN '{}';
-END $$;
-
-CREATE FUNCTION set_directory_class(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE
-  class_name text := coalesce(nullif(request->>'storage_class', ''), CASE request->>'path' WHEN '/' THEN 'default' END);
-  id bigint;
-  refusal jsonb;
-BEGIN
-  PERFORM lock_paths(ARRAY[request->>'path' || '/']);
-  id := (resolve_path(request->>'path')).entry_id;
-  refusal := coalesce(check_directory(request->>'path', id),
-                      check_names('storage class', array_remove(ARRAY[class_name], NULL), ARRAY(SELECT name FROM storage_classes)));
-  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
-  UPDATE entries SET class_id = (SELECT class_id FROM storage_classes WHERE name = class_name)
-  WHERE has_key(entry_id, id);
   RETURN '{}';
 END $$;

@@ -68,7 +68,7 @@ CREATE FUNCTION list_storage_classes(request jsonb) RETURNS jsonb LANGUAGE plpgs
 BEGIN
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('name', name, 'pools', ARRAY(SELECT (SELECT name FROM pools WHERE pool_id = id) FROM unnest(pool_ids) id))
-    FROM storage_classes ORDER BY name));
+    FROM storage_classes WHERE NOT is_removed ORDER BY name));
 END $$;
 
 CREATE FUNCTION list_protected_directories(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -80,7 +80,8 @@ CREATE FUNCTION list_deletes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABL
 DECLARE prefix text := rtrim(request->>'path', '/') || '/';
 BEGIN
   RETURN to_jsonb(ARRAY(
-    SELECT jsonb_build_object('deleted_at_s', deleted_at_s, 'user', user_name, 'operation', operation, 'path', path)
+    SELECT jsonb_build_object('delete_id', log_id, 'deleted_at_s', deleted_at_s, 'user', user_name,
+                              'operation', operation, 'path', path)
     FROM delete_log, unnest(paths) path
     WHERE request->>'user' IN ('', user_name)
           AND (starts_with(path || '/', prefix) OR (operation = 'delete_directory' AND starts_with(prefix, path || '/')))

@@ -6,10 +6,21 @@ SELECT drives.*, node.name node_name,
        node.is_alive
 FROM drives, LATERAL (SELECT * FROM nodes WHERE node_id = drives.node_id OFFSET 0) node;
 
+-- True if nothing is left of the tape's files, deleted ones included.
+CREATE FUNCTION is_erased(tape tapes) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN (tape).is_scratch AND (tape).dead_bytes + (tape).detached_bytes = 0 AND (tape).tail_since_s IS NULL;
+
+CREATE FUNCTION get_retirement_state(tape tapes) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM FROM mounts WHERE tape_id = tape.tape_id AND kind = 'write';
+  RETURN CASE WHEN is_erased(tape) AND NOT FOUND THEN 'retired' ELSE 'retiring' END;
+END $$;
+
 CREATE VIEW tape_states AS
-SELECT tapes.*, CASE WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL THEN 'lost' WHEN is_repacking THEN 'repacking'
+SELECT tapes.*, CASE WHEN is_retired THEN get_retirement_state(tapes)
+                     WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL THEN 'lost' WHEN is_repacking THEN 'repacking'
                      WHEN is_scratch THEN 'scratch' WHEN is_full THEN 'full' ELSE 'filling' END state
-FROM tapes;
+FROM tapes WHERE NOT is_removed;
 
 -- Unlike greatest(), it keeps null.
 CREATE FUNCTION get_age(at_s float8) RETURNS float8 LANGUAGE sql STABLE
@@ -66,6 +77,7 @@ BEGIN
     SELECT name source, message FROM node_reports, jsonb_array_elements_text(report->'alarms') message WHERE is_alive
     UNION ALL SELECT * FROM dispute_alarms
     UNION ALL SELECT 'cluster', message FROM name_alarms
+    UNION ALL SELECT 'cluster', message FROM migration_alarms
     UNION ALL SELECT * FROM disk_alarms
     UNION ALL SELECT * FROM member_alarms
     UNION ALL SELECT name, 'the node is down' FROM node_reports
@@ -87,6 +99,7 @@ BEGIN
   RETURN jsonb_build_object(
     'now_s', get_time(), 'counters', counters, 'buffer', get_buffer_status(request#>'{reports,buffer}'),
     'tape', get_tape_status(counters),
+    'classes', get_class_status(),
     'alarms', get_alarms(),
     'backups', get_backup_status(),
     'queues', (

@@ -123,7 +123,8 @@ BEGIN
           WHERE path NOT IN (SELECT unnest(deleted_paths)) GROUP BY path COLLATE "C" ORDER BY 1) remaining;
   END IF;
   IF deleted_ids <> '{}' THEN
-    PERFORM queue_purge(deleted_ids, get_time()), log_delete(request#>>'{identity,user}', 'delete', deleted_paths);
+    PERFORM queue_purge(deleted_ids, get_time()),
+            log_delete(request#>>'{identity,user}', 'delete', deleted_paths, deleted_ids);
   END IF;
   RETURN store_outcome(request, fingerprint, jsonb_strip_nulls(jsonb_build_object(
     'deleted_count', cardinality(deleted_ids), 'not_found_indexes', not_found_indexes,

@@ -49,10 +49,14 @@ CREATE FUNCTION confirm_deletes(entry_ids bigint[]) RETURNS bigint[] LANGUAGE pl
 DECLARE
   sorted_ids bigint[] := ARRAY(SELECT unnest(entry_ids) ORDER BY 1);
   confirmed_ids bigint[];
+  links record;
 BEGIN
   WITH confirmed AS (DELETE FROM entry_links WHERE has_any_key(entry_id, sorted_ids) AND is_deleted AND NOT is_protected
-                     RETURNING entry_id)
-  SELECT ARRAY(TABLE confirmed ORDER BY 1) INTO confirmed_ids;
+                     RETURNING entry_id, parent_id, name)
+  SELECT array_agg(entry_id) ids, array_agg(parent_id) parent_ids, array_agg(name) names INTO links
+  FROM (TABLE confirmed ORDER BY entry_id) sorted;
+  PERFORM record_purged_names(links.ids, links.parent_ids, links.names);
+  confirmed_ids := coalesce(links.ids, '{}');
   IF confirmed_ids <> sorted_ids THEN
     INSERT INTO name_disputes SELECT unnest(sorted_ids), true EXCEPT SELECT unnest(confirmed_ids), true
     ON CONFLICT (entry_id) DO UPDATE SET is_purge_refused = true;

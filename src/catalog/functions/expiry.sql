@@ -76,5 +76,6 @@ BEGIN
   END LOOP;
   PERFORM expire_aborted_uploads(retry_cutoff_s);
   PERFORM skip_frozen_xact_pages((request->'idempotency_key_lifetime_s')::float8);
+  PERFORM expire_purged_files(get_time() - (request->'reclaim_deadline_s')::float8);
   RETURN make_item_count(item_count);
 END $$;

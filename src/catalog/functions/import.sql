@@ -21,7 +21,8 @@ BEGIN
   PERFORM lock_all_directories(), lock_tapes(tape_ids);
   IF EXISTS (SELECT FROM files WHERE file_id = last_file.file_id) THEN RETURN '{}'; END IF;  -- A repeat.
   IF last_file.file_id IS NULL OR EXISTS (SELECT FROM mounts WHERE tape_id = ANY (tape_ids))
-     OR ARRAY(SELECT pool_id FROM tapes WHERE tape_id = ANY (tape_ids) AND is_scratch ORDER BY 1) <> class.pool_ids THEN
+     OR ARRAY(SELECT pool_id FROM tapes WHERE tape_id = ANY (tape_ids) AND is_scratch AND NOT is_retired ORDER BY 1)
+        <> class.pool_ids THEN
     RETURN make_error('precondition_failed', 'an import needs files, and one idle scratch tape in each pool of the default class');
   END IF;
   FOR directory IN SELECT get_parent_path(path) path, array_agg(file_id) file_ids, array_agg(get_base_name(path)) names

@@ -23,6 +23,7 @@ BEGIN
     PERFORM add_tapes(library, pool_id, (request->>'tape_count')::int, (request->>'tape_capacity_bytes')::bigint)
     FROM pools WHERE name = request->>'pool';
   END IF;
+  UPDATE libraries SET is_removed = false WHERE name = request->>'library' AND is_removed;
   SELECT * INTO library FROM libraries WHERE name = request->>'library';
   -- Since the node's registration the leader may have ordered mounts for the drives of its previous configuration.
   PERFORM remove_mounts(ARRAY(
@@ -53,6 +54,7 @@ BEGIN
               'mount_id', mount_id, 'drive_id', drive_id, 'kind', kind, 'tape_id', tape_id, 'tape_name', name,
               'capacity_bytes', capacity_bytes,
               'should_stop', should_stop OR is_disabled OR (kind = 'write' AND (is_repacking OR intact_length IS NOT NULL))
+                             OR (kind = 'write' AND is_retired)
                              OR NOT (SELECT is_up FROM drives WHERE drive_id = mounts.drive_id))
             FROM tapes WHERE has_key(tape_id, mounts.tape_id))
     FROM mounts WHERE node_id = node));
@@ -169,7 +171,8 @@ CREATE FUNCTION report_tape_tail(request jsonb) RETURNS jsonb LANGUAGE plpgsql A
 BEGIN
   UPDATE tapes SET tail_since_s = get_time()
   WHERE tape_id = (request->>'tape_id')::int AND end_position < (request->>'end_of_data')::bigint AND tail_since_s IS NULL
-        AND generation = (request->>'generation')::bigint AND (SELECT true FROM mounts WHERE tape_id = tapes.tape_id AND kind = 'write') IS NULL;
+        AND generation = (request->>'generation')::bigint AND NOT (is_retired AND is_disabled)
+        AND (SELECT true FROM mounts WHERE tape_id = tapes.tape_id AND kind = 'write') IS NULL;
   RETURN '{}';
 END $$;
 
@@ -181,5 +184,6 @@ DECLARE
 BEGIN
   RETURN to_jsonb(ARRAY(SELECT described_tapes FROM described_tapes
                         WHERE tape_id BETWEEN first_id AND last_id AND (request->>'library' = '' OR library_id = library)
+                              AND (first_id = last_id OR NOT is_removed)
                         ORDER BY tape_id LIMIT (request->>'limit')::int));
 END $$;

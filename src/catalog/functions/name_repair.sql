@@ -26,7 +26,8 @@ BEGIN
   entry.is_protected := (entry.is_protected OR link.is_protected) IS TRUE;
   entry.created_at_s := coalesce(entry.created_at_s, get_time());
   IF id = 1 AND entry.class_id IS NULL THEN
-    entry.class_id := (SELECT class_id FROM storage_classes WHERE name = 'default');
+    entry.class_id := (SELECT class_id FROM storage_classes WHERE NOT is_removed
+                       ORDER BY name <> 'default', cardinality(pool_ids) DESC LIMIT 1);
   END IF;
   RETURN entry;
 END $$;

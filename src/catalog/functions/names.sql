@@ -6,9 +6,11 @@ BEGIN
   SELECT deleted_at_s, file_ids[first_index : first_index + 999] FROM generate_series(1, cardinality(file_ids), 1000) first_index;
 END $$;
 
-CREATE FUNCTION log_delete(user_name text, operation text, paths text[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION log_delete(user_name text, operation text, paths text[], entry_ids bigint[]) RETURNS void
+LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO delete_log (deleted_at_s, user_name, operation, paths) VALUES (get_time(), user_name, operation, paths);
+  INSERT INTO delete_log (deleted_at_s, user_name, operation, paths, entry_ids)
+  VALUES (get_time(), user_name, operation, paths, entry_ids);
 END $$;
 
 -- Takes the locks that deleting or moving `path` needs, and then resolves it. A file's name is locked too.
@@ -73,7 +75,8 @@ BEGIN
   END LOOP;
   UPDATE entries SET entry_id = id, created_at_s = get_time()
   WHERE has_key(parent_id, directory_id) AND has_key(name, get_base_name(path));
-  PERFORM queue_purge(ARRAY[target.entry_id], get_time()), log_delete(user_name, 'replace', ARRAY[path]);
+  PERFORM queue_purge(ARRAY[target.entry_id], get_time()),
+          log_delete(user_name, 'replace', ARRAY[path], ARRAY[target.entry_id]);
   RETURN '{"has_replaced": true}';
 END $$;
 
@@ -128,6 +131,7 @@ BEGIN
     IF outcome ? 'error_code' THEN RAISE SQLSTATE 'FTA01'; END IF;
     UPDATE entries SET created_at_s = moved.created_at_s, class_id = moved.class_id
     WHERE has_key(entry_id, moved.entry_id);
+    PERFORM scan_moved_entry(moved.entry_id, source.class_id);
   END IF;
   RETURN store_outcome(request, fingerprint, outcome);
 EXCEPTION WHEN SQLSTATE 'FTA01' THEN  -- Restores the source's name. The rollback also released the identity's lock.
@@ -157,7 +161,8 @@ BEGIN
       PERFORM confirm_directory_delete(target.entry_id);
     END IF;
     PERFORM log_delete(request#>>'{identity,user}',
-                       CASE WHEN is_file_id(target.entry_id) THEN 'delete' ELSE 'delete_directory' END, ARRAY[path]);
+                       CASE WHEN is_file_id(target.entry_id) THEN 'delete' ELSE 'delete_directory' END, ARRAY[path],
+                       ARRAY[target.entry_id]);
   END IF;
   RETURN store_outcome(request, 'delete ' || path, coalesce(outcome, '{}'));
 END $$;

@@ -19,11 +19,14 @@ BEGIN
   INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
   SELECT replica_id, file_id, node_id, true FROM removed;
   WITH removed AS (DELETE FROM segments WHERE has_any_key(file_id, file_ids) RETURNING *)
-  SELECT array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids, array_agg(position) positions,
+  SELECT array_agg(file_id) file_ids,
+         array_agg(tape_id) tape_ids, array_agg(detached_tape_id) detached_tape_ids, array_agg(position) positions,
          array_agg(CASE file_id WHEN purged_ids[width_bucket(file_id, purged_ids)]
                                 THEN purged_sizes[width_bucket(file_id, purged_ids)] ELSE 0 END) sizes
   INTO dead FROM removed;
-  PERFORM record_dead_segments(dead.tape_ids, dead.detached_tape_ids, dead.positions, dead.sizes, deleted_at_s);
+  PERFORM record_dead_segments(dead.tape_ids, dead.detached_tape_ids, dead.positions, dead.sizes, deleted_at_s, true),
+          record_purged_copies(file_ids[1], deleted_at_s, purged_ids, purged_sizes, dead.file_ids, dead.tape_ids,
+                               dead.positions);
   DELETE FROM archive_jobs WHERE has_any_key(file_id, file_ids);
   PERFORM add_tombstones(file_ids);
 END $$;

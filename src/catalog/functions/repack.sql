@@ -21,7 +21,8 @@ DECLARE
   detached record;
 BEGIN
   IF tape.intact_length IS NULL OR tape.is_disabled OR is_tape_disputed(tape.tape_id) THEN RETURN; END IF;
-  IF tape.is_repacking AND EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND is_scratch AND NOT is_disabled) THEN
+  IF tape.is_repacking
+     AND EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND is_scratch AND NOT (is_disabled OR is_retired)) THEN
     RETURN;
   END IF;
   needs_replica := tape.has_salvageable_data
@@ -102,7 +103,8 @@ BEGIN
   UPDATE tapes SET generation = generation + 1, truncated_lengths = truncated_lengths || new_end_position,
                    past_end_positions = past_end_positions || end_position,
                    end_position = new_end_position, last_file_id = last_segment.file_id, intact_length = NULL,
-                   has_salvageable_data = false, is_full = false, tail_since_s = coalesce(tail_since_s, get_time())
+                   has_salvageable_data = false, is_full = is_retired,
+                   tail_since_s = coalesce(tail_since_s, get_time())
   WHERE has_key(tape_id, tape.tape_id);
   IF tape.is_repacking THEN  -- The dead bytes and their age stay until the tail is erased.
     UPDATE tapes SET is_repacking = false, repack_position = end_position,
@@ -137,9 +139,10 @@ BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   tape_ids := ARRAY(SELECT tape_id FROM tapes
                     WHERE is_repacking OR intact_length IS NOT NULL OR (live_file_count = 0 AND NOT is_scratch)
+                          OR (is_retired AND NOT is_erased(tapes) AND (is_disabled OR NOT is_scratch))
                     UNION ALL SELECT tape_id FROM disputed_tapes WHERE source = '');
   IF tape_ids = '{}' THEN RETURN make_item_count(0); END IF;
-  PERFORM check_tape_agreement(tape_ids);
+  PERFORM check_tape_agreement(tape_ids), advance_retired_tapes(tape_ids);
   tape_ids := ARRAY(SELECT tape_id FROM tapes
                     WHERE has_any_key(tape_id, tape_ids)
                           AND CASE WHEN live_file_count = 0 THEN is_repacking OR NOT is_scratch
@@ -150,7 +153,8 @@ BEGIN
                     WHERE (SELECT true FROM mounts WHERE tape_id = id) IS NULL AND NOT is_tape_disputed(id));
   -- The dead bytes and their age stay until the relabel is recorded.
   UPDATE tapes SET generation = generation + 1, past_end_positions = past_end_positions || end_position,
-                   truncated_lengths = '{}', end_position = 0, last_file_id = NULL, is_scratch = true, is_full = false,
+                   truncated_lengths = '{}', end_position = 0, last_file_id = NULL, is_scratch = true,
+                   is_full = is_retired,
                    is_repacking = false, intact_length = NULL, has_salvageable_data = false, verify_position = 0,
                    first_dead_position = NULL, repack_position = 0, prefix_delete_at_s = NULL
   WHERE has_any_key(tape_id, tape_ids) AND live_file_count = 0 AND agrees_with_segments(tapes);

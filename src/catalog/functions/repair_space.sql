@@ -20,7 +20,8 @@ DECLARE
   source_id int := (SELECT tape_id FROM segments WHERE file_id = id AND copy_number = copy);
 BEGIN
   -- Concurrent claims would each take the same space. Waiting for the lock could deadlock with the end of a mount.
-  IF (SELECT count(*) FROM tapes WHERE pool_id = pool AND is_scratch AND NOT is_disabled) < ample_scratch_count
+  IF (SELECT count(*) FROM tapes WHERE pool_id = pool AND is_scratch AND NOT (is_disabled OR is_retired))
+     < ample_scratch_count
      AND NOT pg_try_advisory_xact_lock(repair_lock_class, pool) THEN
     RETURN 0;
   END IF;

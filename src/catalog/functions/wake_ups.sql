@@ -38,7 +38,7 @@ END $$;
 CREATE TRIGGER wake_mounts AFTER INSERT OR DELETE OR UPDATE OF should_stop ON mounts FOR EACH ROW
   EXECUTE FUNCTION wake_tape_server();
 CREATE TRIGGER wake_mounts AFTER UPDATE OF is_up ON drives FOR EACH ROW EXECUTE FUNCTION wake_tape_server();
-CREATE TRIGGER wake_mounts AFTER UPDATE OF is_disabled, is_repacking, intact_length ON tapes FOR EACH ROW
+CREATE TRIGGER wake_mounts AFTER UPDATE OF is_disabled, is_retired, is_repacking, intact_length ON tapes FOR EACH ROW
   EXECUTE FUNCTION wake_tape_server();
 
 -- The leader waits for a wake-up only while there is no mount, so changes of mounts need none.
@@ -50,6 +50,8 @@ CREATE TRIGGER wake_purge AFTER INSERT ON purge_queue FOR EACH ROW EXECUTE FUNCT
 CREATE TRIGGER wake_repairs AFTER INSERT ON repair_cursors EXECUTE FUNCTION send_wake_up('repairs');
 CREATE TRIGGER wake_repacks AFTER INSERT OR UPDATE ON repack_cursors FOR EACH ROW
   EXECUTE FUNCTION send_wake_up('repacks');
+CREATE TRIGGER wake_repacks AFTER INSERT ON class_scans FOR EACH ROW EXECUTE FUNCTION send_wake_up('repacks');
+CREATE TRIGGER wake_repacks AFTER INSERT ON copied_files FOR EACH ROW EXECUTE FUNCTION send_wake_up('repacks');
 CREATE TRIGGER wake_reclaim AFTER UPDATE ON tapes FOR EACH ROW
   WHEN (NEW.live_file_count = 0 OR NEW.intact_length IS NOT NULL OR NEW.repack_position > 0)
   EXECUTE FUNCTION send_wake_up('reclaim');

@@ -1,0 +1,59 @@
+#include "admin/deleted_copies.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "catalog/admin_operations.h"
+#include "common/copy_address.h"
+#include "node/addressing.h"
+
+namespace fta::admin {
+namespace {
+
+constexpr size_t kRelayBytes = 1 << 20;
+
+// Tries each live server of the tape's library.
+Result<std::unique_ptr<http::Stream>> open_copy(const node::NodeContext& context, const CopyAddress& address) {
+  const auto tapes = FTA_TRY(context.get_catalog().call(catalog::DescribeTapes{.names = {address.tape}}));
+  if (tapes.empty()) return make_error(ErrorCode::not_found, "there is no tape named {:?}", address.tape);
+  std::set<std::string> server_names;
+  for (const catalog::DriveRow& drive : FTA_TRY(context.get_catalog().call(catalog::ListDrives{}))) {
+    if (drive.library == tapes[0].library) server_names.insert(drive.node);
+  }
+  Result<std::unique_ptr<http::Stream>> stream =
+      make_error(ErrorCode::unavailable, "no tape server of library {} is up", tapes[0].library);
+  const auto node_list = context.membership.get_nodes();
+  for (const catalog::NodeInfo& node : node_list->nodes) {
+    if (!node.is_alive || !server_names.contains(node.name)) continue;
+    stream = context.client.open_download({.url = node.url + http::encode_path(format_copy_address(kExtractionPrefix, address)) +
+                                                  node::format_recipient_query(node.node_id)});
+    if (stream) break;
+  }
+  return stream;
+}
+
+}  // namespace
+
+void add_deleted_copy_route(const node::NodeContext& context) {
+  const auto relay_copy = [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
+    const CopyAddress address = FTA_TRY(parse_copy_address(kDeletedCopyPrefix, exchange.get_request().path));
+    const auto stream = FTA_TRY(open_copy(context, address));
+    if (!stream->get_head().is_success())
+      return tl::unexpected(http::parse_problem_response(FTA_TRY(stream->read_response())));
+    spdlog::info("operator call: user={:?} extracts file_id={} from tape={:?}", principal.subject, address.file_id,
+                 address.tape);
+    FTA_TRY(exchange.begin_response(200, {{"Content-Type", "application/octet-stream"},
+                                          {"Digest", std::string(stream->get_head().headers.get("Digest"))}},
+                                    stream->get_content_length()));
+    std::string buffer(kRelayBytes, '\0');
+    while (true) {
+      const size_t byte_count = FTA_TRY(stream->read_batch(buffer));
+      if (byte_count == 0) return {};
+      FTA_TRY(exchange.write(std::string_view(buffer.data(), byte_count)));
+    }
+  };
+  context.add_route("GET", kDeletedCopyPrefix, auth::Permission::admin, relay_copy);
+}
+
+}  // namespace fta::admin

@@ -1,0 +1,158 @@
+-- Retires tapes, and creates, lists and removes media. See media_operations.h. A retired tape is permanently full, so
+-- nothing writes to it. Once it is empty it is reclaimed and erased like any other.
+
+-- The space that the pool's running repacks, repairs and migrations will take.
+CREATE FUNCTION get_committed_bytes(pool int) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN get_migration_bytes(pool) + coalesce((
+    SELECT sum(detached_bytes + (is_repacking OR is_retired)::int * estimate_tape_bytes(live_bytes, live_file_count))
+    FROM tapes WHERE pool_id = pool), 0);
+END $$;
+
+-- The free space that is left after that, and after the spare tapes of measure_pool_space in scheduler/pool_space.cc.
+-- excluded_ids count as retired. Can be negative.
+CREATE FUNCTION get_uncommitted_bytes(pool int, excluded_ids int[] DEFAULT '{}') RETURNS bigint
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  tapes_per_spare CONSTANT int := 200;
+  usable_fraction CONSTANT float8 := 0.98;  -- Files do not span tapes, so their ends stay unused.
+BEGIN
+  RETURN coalesce((
+    SELECT sum(CASE WHEN is_excluded THEN -estimate_tape_bytes(live_bytes, live_file_count)
+                    WHEN state IN ('scratch', 'filling') THEN usable_fraction * (capacity_bytes - end_position)
+                    ELSE 0 END)
+           - CASE WHEN count(*) FILTER (WHERE NOT is_excluded) < 2 THEN 0
+                  ELSE (1 + count(*) / tapes_per_spare) * usable_fraction * max(capacity_bytes) END
+    FROM (SELECT *, tape_id IN (SELECT unnest(excluded_ids)) is_excluded FROM tape_states
+          WHERE pool_id = pool AND NOT is_retired) tape), 0) - get_committed_bytes(pool);
+END $$;
+
+CREATE FUNCTION retire_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  names text[] := to_text_array(request->'names');
+  tape_ids int[];
+  refusal jsonb;
+BEGIN
+  PERFORM lock_classes();  -- Keeps migrations and other calls from counting on the same space.
+  tape_ids := ARRAY(SELECT tape_id FROM tapes WHERE name = ANY (names) AND NOT is_retired ORDER BY tape_id FOR UPDATE);
+  refusal := coalesce(check_tape_names(names), (
+    SELECT make_error('precondition_failed', format(
+             'pool %s would lack %s bytes for the files to move and a spare tape; run `fta tape add` first',
+             (SELECT name FROM pools WHERE pool_id = tapes.pool_id), -get_uncommitted_bytes(pool_id, tape_ids)))
+    FROM tapes WHERE tape_id = ANY (tape_ids) GROUP BY pool_id
+    HAVING sum(live_bytes) + get_committed_bytes(pool_id) > 0 AND get_uncommitted_bytes(min(pool_id), tape_ids) < 0
+    LIMIT 1));
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  UPDATE tapes SET is_retired = true, is_full = true WHERE has_any_key(tape_id, tape_ids);
+  PERFORM advance_retired_tapes(tape_ids);
+  RETURN make_item_count((SELECT count(*) FROM tapes WHERE name = ANY (names)));
+END $$;
+
+-- Repacks the retired ones among the tapes. One that was scratch with a write mount, or disputed, starts only later.
+-- Writes off the dead bytes of an empty one that is disabled, because no drive can erase it.
+CREATE FUNCTION advance_retired_tapes(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  tape_ids := ARRAY(SELECT tape_id FROM tapes
+                    WHERE tape_id = ANY (tape_ids) AND is_retired AND NOT is_repacking FOR UPDATE SKIP LOCKED);
+  PERFORM start_repack(id) FROM unnest(tape_ids) id;
+  UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, tail_since_s = NULL
+  WHERE has_any_key(tape_id, tape_ids) AND is_scratch AND is_disabled;
+END $$;
+
+CREATE FUNCTION remove_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  names text[] := to_text_array(request->'names');
+  present_names text[];
+  outcome jsonb;
+BEGIN
+  PERFORM lock_classes();
+  present_names := ARRAY(SELECT name FROM tapes WHERE name = ANY (names) AND NOT is_removed
+                         ORDER BY tape_id FOR UPDATE);
+  outcome := coalesce(
+    check_names('tape', names, ARRAY(SELECT name FROM tapes WHERE name = ANY (names))),
+    (SELECT make_error('precondition_failed', format('tape %s %s', name, obstacle))
+     FROM (SELECT name, CASE WHEN is_retired AND NOT is_erased(tapes) THEN 'is still retiring'
+                             WHEN NOT is_erased(tapes) THEN 'is not empty and erased; run `fta tape retire` first'
+                             WHEN is_tape_disputed(tape_id) OR NOT agrees_with_segments(tapes) THEN 'is disputed'
+                             WHEN EXISTS (SELECT FROM mounts WHERE tape_id = tapes.tape_id AND kind = 'write')
+                             THEN 'is mounted for writing' END obstacle
+           FROM tapes WHERE name = ANY (present_names)) tape
+     WHERE obstacle IS NOT NULL LIMIT 1),
+    retire_tapes(jsonb_build_object('names', present_names)));
+  IF outcome ? 'error_code' THEN RETURN outcome; END IF;
+  UPDATE tapes SET is_removed = true, is_disabled = true WHERE name = ANY (present_names) AND is_erased(tapes);
+  RETURN make_item_count((SELECT count(*) FROM tapes WHERE name = ANY (names)));
+END $$;
+
+CREATE FUNCTION create_pool(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE refusal jsonb := check_new_name('pool', request->>'name');
+BEGIN
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  INSERT INTO pools (name) VALUES (request->>'name') ON CONFLICT DO NOTHING;
+  RETURN '{}';
+END $$;
+
+CREATE FUNCTION list_pools(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_jsonb(ARRAY(SELECT pool FROM (
+    SELECT name, totals.*, ARRAY(SELECT name FROM storage_classes WHERE pool_id = ANY (pool_ids) AND NOT is_removed
+                                 ORDER BY name) classes
+    FROM pools, LATERAL (SELECT count(*) tape_count, sum(capacity_bytes) capacity_bytes, sum(live_bytes) live_bytes
+                         FROM tape_states WHERE pool_id = pools.pool_id) totals
+    ORDER BY name) pool));
+END $$;
+
+-- The stored outcome keeps a delayed repeat from removing a new pool of the same name (R2).
+CREATE FUNCTION remove_pool(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  pool_name text := request->>'name';
+  outcome jsonb := find_outcome(request, 'remove_pool ' || pool_name);
+  pool int;
+  class_ids int[];
+BEGIN
+  IF outcome IS NOT NULL THEN RETURN outcome; END IF;
+  PERFORM lock_classes();
+  PERFORM FROM cluster FOR UPDATE;
+  pool := (SELECT pool_id FROM pools WHERE has_key(name, pool_name) FOR UPDATE);
+  IF pool IS NULL THEN RETURN check_names('pool', ARRAY[pool_name], '{}'); END IF;
+  class_ids := ARRAY(SELECT class_id FROM storage_classes WHERE pool = ANY (pool_ids) AND NOT is_removed);
+  SELECT make_error('precondition_failed', format('pool %s %s', pool_name, obstacle)) INTO outcome FROM (
+    SELECT format('has %s tapes; retire and remove them first', count(*)) FROM tape_states WHERE pool_id = pool
+    HAVING count(*) > 0
+    UNION ALL SELECT format('is in the class of %s; run `fta class migrate` first', path)
+              FROM entries, get_path(entry_id) path WHERE class_id = ANY (class_ids) AND path IS NOT NULL
+    UNION ALL SELECT 'has queued copies; migrate or delete their files first'
+              FROM queue_totals WHERE kind LIKE '%archive' AND key = pool) obstacles (obstacle) LIMIT 1;
+  IF outcome IS NOT NULL THEN RETURN outcome; END IF;
+  UPDATE storage_classes SET is_removed = true, name = format('%s (removed, id %s)', name, class_id)
+  WHERE has_any_key(class_id, class_ids);
+  DELETE FROM pools WHERE has_key(pool_id, pool);
+  RETURN store_outcome(request, 'remove_pool ' || pool_name, '{}');
+END $$;
+
+CREATE FUNCTION list_libraries(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_jsonb(ARRAY(SELECT library FROM (
+    SELECT name, failure_domain, (SELECT count(*) FROM drives WHERE library_id = libraries.library_id) drive_count,
+           (SELECT count(*) FROM tape_states WHERE library_id = libraries.library_id) tape_count
+    FROM libraries WHERE is_removed = (request @> '{"selects_removed": true}') ORDER BY name) library));
+END $$;
+
+CREATE FUNCTION remove_libraries(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  names text[] := to_text_array(request->'names');
+  library_ids int[];
+  refusal jsonb;
+BEGIN
+  PERFORM FROM cluster FOR UPDATE;
+  library_ids := ARRAY(SELECT library_id FROM libraries WHERE name = ANY (names) ORDER BY library_id FOR UPDATE);
+  refusal := coalesce(check_names('library', names, ARRAY(SELECT name FROM libraries)), (
+    SELECT make_error('precondition_failed', format(
+      'library %s has %s tapes and %s drives; run `fta tape remove`, and `fta node remove` for its servers, first',
+      name, tape_count, drive_count))
+    FROM jsonb_to_recordset(list_libraries('{}')) library (name text, tape_count int, drive_count int)
+    WHERE name = ANY (names) AND tape_count + drive_count > 0 LIMIT 1));
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  UPDATE libraries SET is_removed = true WHERE has_any_key(library_id, library_ids);
+  RETURN make_item_count(cardinality(library_ids));
+END $$;

@@ -1,0 +1,90 @@
+-- Keeps the names and the tape positions of purged files, for ListDeletedFiles in media_operations.h. The purge writes
+-- two rows of arrays for a whole batch, and the rare listing does the work of joining them. Nothing else reads them.
+
+-- Precondition: entry_ids is sorted.
+CREATE FUNCTION record_purged_names(entry_ids bigint[], parent_ids bigint[], names text[]) RETURNS void
+LANGUAGE plpgsql STRICT AS $$
+BEGIN
+  INSERT INTO purged_names VALUES (entry_ids[1], get_time(), entry_ids, parent_ids, names) ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE FUNCTION record_purged_copies(batch bigint, deleted_at_s float8, file_ids bigint[], sizes bigint[],
+                                     segment_file_ids bigint[], tape_ids int[], positions bigint[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF file_ids IS NULL THEN RETURN; END IF;
+  INSERT INTO purged_copies
+  VALUES (DEFAULT, batch, deleted_at_s, get_time(), file_ids, sizes, segment_file_ids, tape_ids, positions);
+END $$;
+
+-- The path that the directory `id` had when `entry` of the log deleted it or one of its ancestors, or null.
+CREATE FUNCTION get_purged_path(id bigint, entry delete_log) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE max_depth CONSTANT int := 4096;  -- A stale page can close a cycle.
+BEGIN
+  RETURN (WITH RECURSIVE walk (ancestor_id, suffix, depth) AS (
+            SELECT id, '', 0
+            UNION ALL
+            SELECT parent_ids[1], '/' || names[1] || suffix, depth + 1  -- Each directory is a batch of its own.
+            FROM walk, LATERAL (SELECT * FROM purged_names WHERE has_key(batch_id, ancestor_id) LIMIT 1) directory
+            WHERE ancestor_id <> entry.entry_ids[1] AND depth < max_depth)
+          SELECT entry.paths[1] || suffix FROM walk WHERE ancestor_id = entry.entry_ids[1]);
+END $$;
+
+-- The files of `batch` that `entry` of the log deleted. Joins of arrays have no index, so they need hash joins. A tape
+-- still has a copy if its oldest unreclaimed delete is no later than the batch's.
+CREATE FUNCTION describe_purged_files(batch purged_copies, entry delete_log) RETURNS jsonb[] LANGUAGE plpgsql STABLE
+SET enable_hashjoin = on AS $$
+DECLARE named purged_names := (SELECT purged_names FROM purged_names WHERE has_key(batch_id, batch.batch_id));
+BEGIN
+  RETURN ARRAY(
+    WITH paths (file_id, path) AS (
+      SELECT * FROM unnest(entry.entry_ids, entry.paths)
+      UNION ALL
+      SELECT unnest(ids), directory_path || '/' || unnest(names)
+      FROM (SELECT get_purged_path(parent_id, entry) directory_path, array_agg(id) ids, array_agg(name) names
+            FROM unnest(named.entry_ids, named.parent_ids, named.names) link (id, parent_id, name)
+            WHERE entry.operation = 'delete_directory' GROUP BY parent_id) directories
+    ), copies AS (
+      SELECT file_id, jsonb_agg(jsonb_build_object('tape', name, 'position', position) ORDER BY name) copies
+      FROM unnest(batch.segment_file_ids, batch.tape_ids, batch.positions) segment (file_id, id, position),
+           LATERAL (SELECT * FROM tapes WHERE tape_id = id LIMIT 1) tape
+      WHERE oldest_delete_at_s <= batch.deleted_at_s AND coalesce(position < intact_length, true) GROUP BY file_id)
+    SELECT jsonb_build_object('file_id', file_id, 'path', path, 'size', size, 'copies', copies)
+    FROM unnest(batch.file_ids, batch.sizes) file (file_id, size) JOIN paths USING (file_id)
+         LEFT JOIN copies USING (file_id)
+    WHERE path IS NOT NULL ORDER BY path);
+END $$;
+
+CREATE FUNCTION list_deleted_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  max_batch_count CONSTANT int := 10;
+  id bigint := request->>'delete_id';
+  after_number bigint := coalesce((request->>'after_batch_number')::bigint, 0);
+  entry delete_log := (SELECT delete_log FROM delete_log WHERE has_key(log_id, id));
+BEGIN
+  IF entry.log_id IS NULL THEN RETURN make_error('not_found', format('there is no delete with id %s', id)); END IF;
+  IF entry.entry_ids IS NULL THEN
+    RETURN make_error('not_found', format('delete %s precedes the lists of deleted files; use `fta tape dump`', id));
+  END IF;
+  IF EXISTS (SELECT FROM due_purges WHERE deleted_at_s = entry.deleted_at_s) THEN
+    RETURN '{"is_purge_pending": true}';
+  END IF;
+  RETURN (
+    WITH batches AS MATERIALIZED (
+      SELECT batch_number, describe_purged_files(purged_copies, entry) files FROM purged_copies
+      WHERE batch_number > after_number AND entry.deleted_at_s BETWEEN SYMMETRIC deleted_at_s AND purged_at_s
+      ORDER BY batch_number LIMIT max_batch_count)
+    SELECT jsonb_build_object('files', ARRAY(SELECT unnest(files) FROM batches),
+                              'next_batch_number', CASE WHEN count(*) = max_batch_count THEN max(batch_number) END)
+    FROM batches);
+END $$;
+
+CREATE FUNCTION expire_purged_files(cutoff_s float8) RETURNS void LANGUAGE plpgsql STRICT AS $$
+DECLARE row_limit CONSTANT int := 500;
+BEGIN
+  DELETE FROM purged_names
+  WHERE batch_id = ANY (ARRAY(SELECT batch_id FROM purged_names WHERE purged_at_s < cutoff_s LIMIT row_limit));
+  DELETE FROM purged_copies
+  WHERE batch_number = ANY (ARRAY(SELECT batch_number FROM purged_copies ORDER BY batch_number LIMIT row_limit))
+        AND purged_at_s < cutoff_s;
+END $$;

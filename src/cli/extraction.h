@@ -1,0 +1,15 @@
+// Writes a file from a tape to a local directory.
+#pragma once
+
+#include <functional>
+
+#include "common/file.h"
+
+namespace fta::cli {
+
+// Creates `output_directory`/`path` with the content that `write_content` writes, unless that fails. It overwrites
+// nothing: where the name exists, it gets the suffix "." `unique_number`.
+Status write_extracted_file(const std::filesystem::path& output_directory, const std::string& path, int64_t unique_number,
+                            const std::function<Status(const File&)>& write_content);
+
+}  // namespace fta::cli
