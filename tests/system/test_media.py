@@ -19,7 +19,7 @@ def run_user_load(cluster, archived_paths=()):
     def run_users():
         while True:
             contents = write_files(cluster, "/load", 3, 500)
-            cluster.evict(list(contents))
+            evict_files(cluster, list(contents))
             assert cluster.recall(list(contents)) == contents
             assert cluster.delete("/load/0").status_code == 204
             cluster.run_fta("mv", "/load", f"/loaded-{random.getrandbits(64)}")
@@ -43,6 +43,14 @@ def write_files(cluster, directory, file_count, size=50_000):
     for path, content in contents.items():
         cluster.write_file(path, content)
     return contents
+
+
+def evict_files(cluster, paths):
+    """Unlike Cluster.evict it releases repeatedly, because a repack can recall a file again."""
+    def try_eviction():
+        cluster.release("none", paths)
+        return all(entry["locality"] == "TAPE" for entry in cluster.get_archive_info(paths))
+    wait_until(try_eviction, description=f"the eviction of {paths[:5]}")
 
 
 def get_failure(cluster, *arguments):
@@ -76,7 +84,7 @@ def read_tree(root):
 def test_migration_to_new_pools_survives_a_restart(cluster):
     contents = write_files(cluster, "/data", 25) | write_files(cluster, "/data/sub", 25)
     cluster.write_file("/data/empty", b"")
-    cluster.evict(list(contents))
+    evict_files(cluster, list(contents))
     new_tapes = [create_pool(cluster, f"new-{index}", f"library-{index}", 10) for index in range(2)]
     cluster.run_fta("class", "define", "new", "new-1", "new-0")
     cluster.run_fta("class", "set", "/data", "new")
@@ -103,23 +111,24 @@ def test_migration_to_new_pools_survives_a_restart(cluster):
     for path in contents:
         first_copy, second_copy = get_copies(cluster, path)
         assert first_copy.tape in new_tapes[1] and second_copy.tape in new_tapes[0]
-    cluster.evict(list(contents))
+    evict_files(cluster, list(contents))
     assert cluster.recall(list(contents)) == contents
     cluster.check_audit()
 
 
+@pytest.mark.settings(delete_grace_fraction=0)
 def test_retired_tapes_are_emptied_and_never_written_again(cluster):
     contents = write_files(cluster, "/data", 30)
-    cluster.evict(list(contents))
+    evict_files(cluster, list(contents))
     old_tape, broken_tape = (copy.tape for copy in get_copies(cluster, "/data/0"))
-    with run_user_load(cluster, contents):
+    with run_user_load(cluster, list(contents)):
         assert "is not empty" in get_failure(cluster, "tape", "remove", old_tape)
         retire_tapes(cluster, old_tape)
         assert count_tapes_containing(cluster, contents["/data/0"]) == 2
         cluster.run_fta("tape", "disable", broken_tape)
         retire_tapes(cluster, broken_tape)
         contents |= write_files(cluster, "/later", 30)
-        cluster.evict(list(contents))
+        evict_files(cluster, list(contents))
     assert set(get_tape_states(cluster, old_tape, broken_tape).values()) == {"retired"}
     assert cluster.run_fta_json("tape", "ls", broken_tape)[0]["oldest_delete_at_s"] is None
     cluster.run_fta("tape", "remove", old_tape, broken_tape)
@@ -129,10 +138,11 @@ def test_retired_tapes_are_emptied_and_never_written_again(cluster):
     cluster.check_audit()
 
 
+@pytest.mark.settings(delete_grace_fraction=0)
 def test_library_and_its_pool_are_removed_after_a_migration(cluster):
     assert "no pool named" in get_failure(cluster, "tape", "add", "--library=library-0", "--pool=pol-0", "--count=1")
     contents = write_files(cluster, "/data", 10)
-    cluster.evict(list(contents))
+    evict_files(cluster, list(contents))
     cluster.run_fta("class", "define", "single", "pool-0")
     with run_user_load(cluster, contents):
         for name, copy_count in [("single", 1), ("default", 2), ("single", 1)]:
@@ -161,7 +171,7 @@ def test_library_and_its_pool_are_removed_after_a_migration(cluster):
 
 def test_wrong_delete_is_listed_and_extracted(cluster, tmp_path):
     written = write_files(cluster, "/staging", 30) | write_files(cluster, "/staging/a 'b'/ü%20", 30)
-    cluster.evict(list(written))
+    evict_files(cluster, list(written))
     cluster.run_fta("mv", "/staging", "/data")  # The tapes have the old paths.
     contents = {path.replace("/staging", "/data"): content for path, content in written.items()}
     copies = {path: get_copies(cluster, path) for path in contents}
@@ -171,7 +181,7 @@ def test_wrong_delete_is_listed_and_extracted(cluster, tmp_path):
         tapes = {copy.tape for file_copies in copies.values() for copy in file_copies}
         cluster.run_fta("tape", "repack", *tapes)  # Some also hold files of the load.
         wait_until(lambda: set(get_tape_states(cluster, *tapes).values()) == {"scratch"})
-        cluster.evict(list(write_files(cluster, "/later", 45)))
+        evict_files(cluster, list(write_files(cluster, "/later", 45)))
         delete_id = get_delete_id(cluster, "/data")
         listed = {file["path"]: file["copies"] for file in cluster.run_fta_json("deleted-files", delete_id)}
         assert listed == {path: [{"tape": copy.tape, "position": copy.position} for copy in copies.get(path, [])]
@@ -191,7 +201,7 @@ def test_wrong_delete_is_listed_and_extracted(cluster, tmp_path):
 
 def test_deleted_lists_and_replaced_files_are_extracted(cluster, tmp_path):
     contents = write_files(cluster, "/a", 3) | write_files(cluster, "/b", 3)
-    cluster.evict(list(contents))
+    evict_files(cluster, list(contents))
     cluster.run_fta("rm", "--from-file", "-", input="/a/0\n/b/1\n")
     assert cluster.delete("/b/2").ok and cluster.put("/a/2", b"new").ok
     delete_ids = [get_delete_id(cluster, path) for path in ("/a/0", "/a/2")]
