@@ -196,7 +196,8 @@ Status start_admin_api(const node::NodeContext& context) {
                       RemoveNodes, DefineStorageClass, RepairNames, SetDirectoryClass, SetDirectoryProtected>(
       context, Effect::change);
   add_operator_routes<ListMigrations, ListPools, ListLibraries, ListDeletedFiles>(context, Effect::none);
-  add_operator_routes<StartMigration, RetireTapes, RemoveTapes, CreatePool, RemovePool, RemoveLibraries>(context, Effect::change);
+  add_operator_routes<StartMigration, RetireTapes, RemoveTapes, CreatePool, RemovePool, RemoveLibraries>(
+      context, Effect::change);
   add_deleted_copy_route(context);
   add_user_route<LookUpEntry>(context, kStatTarget);
   add_user_route<ListDirectory>(context, kListTarget);

@@ -26,7 +26,8 @@ Result<std::unique_ptr<http::Stream>> open_copy(const node::NodeContext& context
   const auto node_list = context.membership.get_nodes();
   for (const catalog::NodeInfo& node : node_list->nodes) {
     if (!node.is_alive || !server_names.contains(node.name)) continue;
-    stream = context.client.open_download({.url = node.url + http::encode_path(format_copy_address(kExtractionPrefix, address)) +
+    stream = context.client.open_download({.url = node.url +
+                                                  http::encode_path(format_copy_address(kExtractionPrefix, address)) +
                                                   node::format_recipient_query(node.node_id)});
     if (stream) break;
   }
@@ -43,8 +44,9 @@ void add_deleted_copy_route(const node::NodeContext& context) {
       return tl::unexpected(http::parse_problem_response(FTA_TRY(stream->read_response())));
     spdlog::info("operator call: user={:?} extracts file_id={} from tape={:?}", principal.subject, address.file_id,
                  address.tape);
-    FTA_TRY(exchange.begin_response(200, {{"Content-Type", "application/octet-stream"},
-                                          {"Digest", std::string(stream->get_head().headers.get("Digest"))}},
+    FTA_TRY(exchange.begin_response(200,
+                                    {{"Content-Type", "application/octet-stream"},
+                                     {"Digest", std::string(stream->get_head().headers.get("Digest"))}},
                                     stream->get_content_length()));
     std::string buffer(kRelayBytes, '\0');
     while (true) {

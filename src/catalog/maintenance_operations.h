@@ -28,9 +28,9 @@ struct MaintenanceStep {
 // fail_unloadable_recalls  fails the stage requests of files none of whose tapes can be loaded
 // purge_removed_nodes      drops the replicas and notices of removed nodes
 // rewrite_moved_links      writes the second record of each moved name again, in a transaction of its own (R10)
-BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, sweep_classes, reclaim_tapes, expire_pins,
-                        grant_pins, resume_deferred, lower_future_times, reassign_recalls, fail_unloadable_recalls,
-                        purge_removed_nodes, rewrite_moved_links)
+BOOST_DEFINE_ENUM_CLASS(MaintenanceFunction, purge_deleted, sweep_repairs, sweep_repacks, sweep_classes, reclaim_tapes,
+                        expire_pins, grant_pins, resume_deferred, lower_future_times, reassign_recalls,
+                        fail_unloadable_recalls, purge_removed_nodes, rewrite_moved_links)
 
 // Removes old request outcomes, finished stage requests, aborted uploads and delete log entries.
 struct ExpireRecords {
@@ -41,7 +41,8 @@ struct ExpireRecords {
   double stage_request_lifetime_s = 0;
   double delete_log_lifetime_s = 0;
   double reclaim_deadline_s = 0;  // The lifetime of the lists of purged files.
-  FTA_FIELDS(ExpireRecords, term, limit, idempotency_key_lifetime_s, stage_request_lifetime_s, delete_log_lifetime_s, reclaim_deadline_s)
+  FTA_FIELDS(ExpireRecords, term, limit, idempotency_key_lifetime_s, stage_request_lifetime_s, delete_log_lifetime_s,
+             reclaim_deadline_s)
 };
 
 struct IndexStatement {

@@ -1,5 +1,5 @@
-// Retires and removes media, and finds deleted files on them; see docs/media.md. Served like admin_operations.h. What is
-// still in use fails with precondition_failed.
+// Retires and removes media, and finds deleted files on them; see docs/media.md. Served like admin_operations.h. What
+// is still in use fails with precondition_failed.
 #pragma once
 
 #include "catalog/namespace_operations.h"

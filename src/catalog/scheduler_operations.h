@@ -38,7 +38,7 @@ struct QueueSummary {
   FTA_FIELDS(QueueSummary, kind, key, user, job_count, byte_count, oldest_at_s, max_file_bytes, min_position,
              max_position, min_request_file_count, min_file_bytes)
 
-  // True if only class migrations need these recalls, so that they have no deadline. 
+  // True if only class migrations need these recalls, so that they have no deadline.
   bool is_migration() const { return min_request_file_count == kMigrationFileCount; }
 };
 

@@ -54,8 +54,8 @@ struct TapeInfo {
   // until the tail is erased.
   int64_t repack_position = 0;
   std::optional<double> prefix_delete_at_s;  // The oldest delete before repack_position, which needs another repack.
-  std::optional<double> last_purge_at_s;  // When a deleted file's copy last became dead bytes.
-  bool is_retired = false;  // It stays full, even as scratch.
+  std::optional<double> last_purge_at_s;     // When a deleted file's copy last became dead bytes.
+  bool is_retired = false;                   // It stays full, even as scratch.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths,
              past_end_positions, end_position, live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes,
              is_scratch, is_full, is_repacking, is_disabled, is_disputed, intact_length, oldest_delete_at_s,

@@ -76,8 +76,9 @@ Status recover_deleted_files(const Session& session, const DeletedFilesOptions& 
   for (const DeletedFile& file : files) total_bytes += file.size;
   Progress progress(std::ssize(files), total_bytes);
   for (const DeletedFile& file : files) {
-    const Status extracted = write_extracted_file(options.output_directory, file.path, file.file_id.value,
-                                                  [&](const File& output) { return download_any_copy(session, file, output); });
+    const Status extracted =
+        write_extracted_file(options.output_directory, file.path, file.file_id.value,
+                             [&](const File& output) { return download_any_copy(session, file, output); });
     extracted ? progress.add_files() : progress.add_failure(file.path, extracted.error());
     progress.add_bytes(file.size);
   }

@@ -9,7 +9,7 @@ namespace fta::cli {
 
 // Creates `output_directory`/`path` with the content that `write_content` writes, unless that fails. It overwrites
 // nothing: where the name exists, it gets the suffix "." `unique_number`.
-Status write_extracted_file(const std::filesystem::path& output_directory, const std::string& path, int64_t unique_number,
-                            const std::function<Status(const File&)>& write_content);
+Status write_extracted_file(const std::filesystem::path& output_directory, const std::string& path,
+                            int64_t unique_number, const std::function<Status(const File&)>& write_content);
 
 }  // namespace fta::cli

@@ -26,7 +26,8 @@ Status wait_for_migration(const Session& session, MigrationRow& migration) {
   double printed_at_s = -kProgressIntervalS;
   return session.wait_until("the migration, which continues", [&]() -> Result<bool> {
     const auto rows = FTA_TRY(session.client.call_admin(catalog::ListMigrations{migration.migration_id}));
-    if (rows.empty()) return make_error(ErrorCode::not_found, "migration {} has left the catalog", migration.migration_id);
+    if (rows.empty())
+      return make_error(ErrorCode::not_found, "migration {} has left the catalog", migration.migration_id);
     migration = rows.front();
     if (migration.state == MigrationState::finished || migration.state == MigrationState::cancelled) return true;
     if (get_monotonic_s() >= printed_at_s + kProgressIntervalS && format_migration(migration) != printed_text) {
@@ -60,9 +61,10 @@ void add_migration_commands(CLI::App& group, CommandSet& commands) {
 void add_pool_commands(CLI::App& group, CommandSet& commands) {
   add_listing(commands, group, "ls", "List the pools", commands.make_options<catalog::ListPools>());
   auto& creation = commands.make_options<catalog::CreatePool>();
-  add_call(commands, group, "create", "Create a pool without tapes", creation, [&](catalog::Empty) {
-    return fmt::format("Pool {} exists", creation.name);
-  }).add_option("NAME", creation.name)->required();
+  add_call(commands, group, "create", "Create a pool without tapes", creation,
+           [&](catalog::Empty) { return fmt::format("Pool {} exists", creation.name); })
+      .add_option("NAME", creation.name)
+      ->required();
 
   auto& names = commands.make_options<std::vector<std::string>>();
   const auto remove_pools = [&](const Session& session) {
@@ -87,8 +89,8 @@ void add_media_commands(CLI::App& app, CommandSet& commands) {
   add_migration_commands(*app.get_subcommand("class"), commands);
 
   CLI::App& tape = *app.get_subcommand("tape");
-  add_change(commands, tape, "retire", "Empty and erase tapes, and never use them again", catalog::RetireTapes{}, "tape",
-             "retiring");
+  add_change(commands, tape, "retire", "Empty and erase tapes, and never use them again", catalog::RetireTapes{},
+             "tape", "retiring");
   add_change(commands, tape, "remove", "Remove empty tapes permanently", catalog::RemoveTapes{}, "tape", "removed");
 
   add_pool_commands(CommandSet::add_group(app, "pool", "List, create and remove tape pools"), commands);
@@ -104,7 +106,8 @@ void add_media_commands(CLI::App& app, CommandSet& commands) {
                            [&](const Session& session) { return recover_deleted_files(session, options); });
   deleted_files.add_option("DELETE_ID", options.delete_ids, "From `fta deletes`")->required();
   deleted_files.add_option("--extract", options.output_directory, "Write the files below this directory")
-      ->type_name("DIR")->check(reject_empty_value);
+      ->type_name("DIR")
+      ->check(reject_empty_value);
 }
 
 }  // namespace fta::cli

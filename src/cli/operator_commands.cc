@@ -201,10 +201,12 @@ void add_operator_commands(CLI::App& app, CommandSet& commands) {
   add_report_commands(app, commands);
   add_protection_commands(app, commands);
   add_drive_commands(CommandSet::add_group(app, "drive", "List drives, and set them up or down"), commands);
-  add_tape_commands(CommandSet::add_group(app, "tape", "List, add, disable, repack, retire, remove and dump tapes"), commands);
+  add_tape_commands(CommandSet::add_group(app, "tape", "List, add, disable, repack, retire, remove and dump tapes"),
+                    commands);
   add_queue_commands(CommandSet::add_group(app, "queue", "List queues, and cancel stage requests"), commands);
   add_node_commands(CommandSet::add_group(app, "node", "List, drain and remove nodes"), commands);
-  add_class_commands(CommandSet::add_group(app, "class", "List, define and set storage classes, and migrate files"), commands);
+  add_class_commands(CommandSet::add_group(app, "class", "List, define and set storage classes, and migrate files"),
+                     commands);
   add_media_commands(app, commands);
   add_token_commands(CommandSet::add_group(app, "token", "Create tokens"), commands);
 }

@@ -114,9 +114,10 @@ struct SchedulerSettings {
   SchedulingPolicy scheduling_policy = SchedulingPolicy::adaptive;
   double archive_deadline_s = 0;  // Zero: derived from the drive's timings; see tape/session_limits.h.
   double reclaim_deadline_s = 90 * 86'400;
-  double delete_grace_fraction = 1.0 / 12;  // Of reclaim_deadline_s: how long deleted files stay on tape.
+  double delete_grace_fraction = 1.0 / 12;       // Of reclaim_deadline_s: how long deleted files stay on tape.
   double tape_verify_interval_s = 365 * 86'400;  // Zero: never.
-  FTA_FIELDS(SchedulerSettings, scheduling_policy, archive_deadline_s, reclaim_deadline_s, delete_grace_fraction, tape_verify_interval_s)
+  FTA_FIELDS(SchedulerSettings, scheduling_policy, archive_deadline_s, reclaim_deadline_s, delete_grace_fraction,
+             tape_verify_interval_s)
 };
 
 struct MaintenanceSettings {

@@ -7,7 +7,7 @@
 namespace fta {
 
 inline constexpr const char* kDeletedCopyPrefix = "/api/admin/deleted-copies/";  // On buffer nodes.
-inline constexpr const char* kExtractionPrefix = "/api/internal/extract/";  // On tape servers.
+inline constexpr const char* kExtractionPrefix = "/api/internal/extract/";       // On tape servers.
 
 struct CopyAddress {
   std::string tape;

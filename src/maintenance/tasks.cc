@@ -66,8 +66,12 @@ MaintenanceTasks::MaintenanceTasks(catalog::Membership& membership, const Settin
     start_task(get_name(task.function), task.interval_s, task.wake_up,
                [&catalog, task, term](const auto&) { return run_step(catalog, task, term); });
   }
-  const catalog::ExpireRecords expiry{term, 2000, settings.idempotency_key_lifetime_s,
-                                      settings.stage_request_lifetime_s, settings.delete_log_lifetime_s, settings.reclaim_deadline_s};
+  const catalog::ExpireRecords expiry{term,
+                                      2000,
+                                      settings.idempotency_key_lifetime_s,
+                                      settings.stage_request_lifetime_s,
+                                      settings.delete_log_lifetime_s,
+                                      settings.reclaim_deadline_s};
   start_task(catalog::ExpireRecords::kFunction, kSlowPollIntervalS, {},
              [&catalog, expiry](const auto&) { return catalog.call(expiry); });
   start_task("rebuild_next_index", kIndexCheckIntervalS, {}, [&catalog, term](const std::stop_token& stop) {

@@ -56,7 +56,7 @@ struct PoolState {
   QueueSummary ingest_queue;
   QueueSummary repack_queue;
   int64_t held_bytes = 0;
-  int64_t migration_bytes = 0;  // See catalog::PoolName.
+  int64_t migration_bytes = 0;    // See catalog::PoolName.
   double ingest_bytes_per_s = 0;  // Can be negative just after queued files were deleted.
   WriteTimes write_times;
   std::vector<const TapeState*> tapes;

@@ -50,7 +50,8 @@ PoolSpace measure_pool_space(const PoolState& pool) {
   const int64_t tape_count = space.tape_count;
   space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / 200, needed_count);
   const int64_t next_repack_bytes = std::min(space.max_capacity_bytes, total_bytes - space.max_capacity_bytes);
-  space.reserved_bytes = space.repacking_bytes + pool.migration_bytes + std::max<int64_t>(0, next_repack_bytes - returning_bytes);
+  space.reserved_bytes =
+      space.repacking_bytes + pool.migration_bytes + std::max<int64_t>(0, next_repack_bytes - returning_bytes);
   return space;
 }
 

@@ -8,7 +8,7 @@
 namespace fta::scheduler {
 
 struct PoolSpace {
-  int tape_count = 0;  // Without the retired ones.
+  int tape_count = 0;     // Without the retired ones.
   int scratch_count = 0;  // Less those that have a write mount.
   int spare_count = 0;    // How many scratch tapes only repack may take.
   int repacking_count = 0;

@@ -119,7 +119,9 @@ void ReclaimGuarantee::promote_reads_and_erases(const ClusterState& state, const
   std::vector<std::pair<std::tuple<bool, double, bool, double>, Demand*>> candidates;
   for (Demand& demand : demands) {
     // A user's read counts too: the rewrite of a file that a user has requested waits for that user's job.
-    const bool is_reclaim_read = demand.kind == MountKind::read && (demand.tape->is_repacking || (demand.is_repack && (demand.queue == nullptr || !demand.queue->is_migration())));
+    const bool is_reclaim_read =
+        demand.kind == MountKind::read &&
+        (demand.tape->is_repacking || (demand.is_repack && (demand.queue == nullptr || !demand.queue->is_migration())));
     if (!is_reclaim_read && demand.kind != MountKind::erase) continue;
     // A read from another copy serves an unknown deadline, which counts as the earliest.
     const auto entry = deadlines_.find(demand.tape->tape_id);

@@ -126,8 +126,8 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
         tape->is_scratch ? tape->capacity_bytes + (tape->dead_bytes > 0) : tape->end_position;
     // Only a pool with no other suitable tape overwrites deleted files in their grace period.
     const int64_t grace_left_ms = std::ceil(1000 * get_grace_left_s(state, *tape));
-    ranked_tapes.push_back({{!is_suitable, grace_left_ms, is_small, tape->drive == nullptr, tape->is_scratch, !is_same_kind,
-                             -preferred_bytes, tape->tape_id.value},
+    ranked_tapes.push_back({{!is_suitable, grace_left_ms, is_small, tape->drive == nullptr, tape->is_scratch,
+                             !is_same_kind, -preferred_bytes, tape->tape_id.value},
                             tape});
   }
   const size_t sorted_count = std::min<size_t>(ranked_tapes.size(), state.usable_drive_count + space.spare_count);
