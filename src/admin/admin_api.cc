@@ -9,6 +9,7 @@
 #include "catalog/class_operations.h"
 #include "catalog/media_operations.h"
 #include "catalog/name_operations.h"
+#include "catalog/revocation_operations.h"
 #include "catalog/stage_operations.h"
 #include "common/api.h"
 #include "common/path.h"
@@ -199,6 +200,8 @@ Status start_admin_api(const node::NodeContext& context) {
   add_operator_routes<StartMigration, RetireTapes, RemoveTapes, CreatePool, RemovePool, RemoveLibraries>(
       context, Effect::change);
   add_deleted_copy_route(context);
+  add_operator_routes<ListRevocations>(context, Effect::none);
+  add_operator_routes<RevokeTokens, RemoveRevocation>(context, Effect::change);
   add_user_route<LookUpEntry>(context, kStatTarget);
   add_user_route<ListDirectory>(context, kListTarget);
   add_user_route<GetDirectoryUsage>(context, kUsageTarget);

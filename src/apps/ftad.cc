@@ -39,7 +39,7 @@ Status configure_process() {
   const auto server = node.start_server();
   if (!server) exit_with_error(server.error());
   spdlog::info("ftad {} listens on {}:{}", FTA_VERSION, node.get_context().node.listen_address, (*server)->get_port());
-  while (true) pause();
+  node.watch_files(**server);
 }
 
 // Returns only on failure.
@@ -73,7 +73,8 @@ Status run_node(const std::string& config_file, const std::string& node_name) {
   set_fault_directory(std::filesystem::path(node_config->data_directory) / "faults");
   const std::jthread disk_monitor = FTA_TRY(disk::attach_disk(config_file, config, *node_config));
   const std::jthread watchdog = node::start_watchdog(config.settings, node_name);
-  const auto node = FTA_TRY(node::Node::join(config, *node_config));
+  const auto node =
+      FTA_TRY(node::Node::join(config, *node_config, std::filesystem::path(config_file).parent_path() / "logs"));
   return run_role(*node);
 }
 

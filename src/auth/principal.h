@@ -31,6 +31,8 @@ struct Grant {
 struct Principal {
   std::string subject;  // Printable. `sub` for the cluster's own issuer, and "ISSUER#SUB" for another.
   std::vector<Grant> grants;
+  std::string token_id;     // See compute_token_id. A signed URL has that of the token that obtained it.
+  int64_t issued_at_s = 0;  // The token's `iat`, or 0.
 
   // `path` must be canonical.
   bool has_permission(Permission permission, std::string_view path = "/") const;

@@ -1,6 +1,6 @@
 #include "auth/secrets.h"
 
-#include "auth/token_authority.h"
+#include "auth/signing_keys.h"
 #include "common/file.h"
 #include "common/json.h"
 #include "common/random.h"

@@ -2,22 +2,25 @@
 
 #include <strings.h>
 
-#include <charconv>
+#include <boost/algorithm/hex.hpp>
 #include <cmath>
 #include <shared_mutex>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "auth/issuer.h"
+#include "auth/signing_keys.h"
 #include "common/clock.h"
-#include "common/file.h"
+#include "common/file_stamp.h"
 #include "common/path.h"
 #include "common/random.h"
 
 namespace fta::auth {
 namespace {
 
-constexpr const char* kSigningKeyFile = "signing_key.pem";
-constexpr const char* kOwnKeyId = "fta";
+using SigningKeys = std::shared_ptr<const std::vector<SigningKey>>;
+
+constexpr size_t kTokenIdLength = 32;
 constexpr size_t kMaxTokenBytes = 16 << 10;
 constexpr size_t kMaxSubjectBytes = 255;
 constexpr size_t kMaxCachedTokens = 8192;
@@ -34,14 +37,22 @@ struct JwtHeader {
 struct JwtClaims {
   std::string iss, sub, scope;
   json::value aud;
-  std::optional<double> exp, nbf;
-  FTA_FIELDS(JwtClaims, iss, sub, scope, aud, exp, nbf)
+  std::optional<double> exp, nbf, iat;
+  FTA_FIELDS(JwtClaims, iss, sub, scope, aud, exp, nbf, iat)
+};
+
+// A URL's signature is this in hexadecimal, a dot, and the HMAC.
+struct UrlClaims {
+  std::string sub, token_id;
+  int64_t iat = 0, exp = 0;
+  FTA_FIELDS(UrlClaims, sub, token_id, iat, exp)
 };
 
 struct VerifiedToken {
   std::shared_ptr<const Principal> principal;
   std::optional<double> not_before_s, expiry_s;  // Unix time.
   double cache_expiry_s = 0;                     // Monotonic time.
+  SigningKeys keys;                              // The cache entry is valid only while these are current.
 };
 
 tl::unexpected<Error> reject_token(std::string_view cause) {
@@ -81,6 +92,7 @@ Status check_subject(std::string_view subject, bool is_own_issuer) {
 Result<Principal> create_principal(const JwtClaims& claims, const IssuerConfig& issuer, bool is_own_issuer) {
   FTA_TRY(check_subject(claims.sub, is_own_issuer));
   Principal principal{is_own_issuer ? claims.sub : claims.iss + "#" + claims.sub};
+  principal.issued_at_s = static_cast<int64_t>(std::clamp(claims.iat.value_or(0), 0.0, kMaxLifetimeS));
   principal.grants = FTA_TRY(parse_scopes(claims.scope, issuer.base_directory));
   std::erase_if(principal.grants, [&](const Grant& grant) {
     return (grant.permission == Permission::internal && !is_own_issuer) ||
@@ -89,13 +101,16 @@ Result<Principal> create_principal(const JwtClaims& claims, const IssuerConfig& 
   return principal;
 }
 
+std::string format_signature(const SigningKey& key, std::string_view claims, std::string_view method,
+                             std::string_view resource) {
+  return fmt::format("{}.{}", claims, compute_hmac(key.url_key, fmt::format("{} {} {}", claims, method, resource)));
+}
+
 class JwtAuthority final : public TokenAuthority {
  public:
-  JwtAuthority(const std::string& cluster_id, std::string private_key, PublicKey public_key,
+  JwtAuthority(const std::string& cluster_id, std::filesystem::path secrets_directory,
                const std::vector<IssuerConfig>& issuers)
-      : private_key_(std::move(private_key)),
-        public_key_(std::move(public_key)),
-        url_key_(compute_hmac(private_key_, "signed URLs")) {
+      : secrets_directory_(std::move(secrets_directory)) {
     const std::string name = fmt::format("https://{}.fta.invalid", cluster_id);
     own_issuer_ = {.issuer = name, .audiences = {name}, .allow_admin = true};
     for (const IssuerConfig& issuer : issuers) issuers_.try_emplace(issuer.issuer, issuer);
@@ -118,7 +133,8 @@ class JwtAuthority final : public TokenAuthority {
       }
       payload["exp"] = std::llround(std::ceil(now_s + *claims.lifetime_s));
     }
-    std::string token = FTA_TRY(sign_jwt(payload, private_key_, kOwnKeyId));
+    const SigningKeys keys = get_keys();
+    std::string token = FTA_TRY(sign_jwt(payload, keys->front().private_key, keys->front().id));
     if (token.size() <= kMaxTokenBytes) return token;
     return make_error(ErrorCode::invalid_argument, "the token would exceed {} bytes", kMaxTokenBytes);
   }
@@ -129,43 +145,90 @@ class JwtAuthority final : public TokenAuthority {
     const double now_s = get_unix_time_s();
     if (verified.expiry_s && now_s >= *verified.expiry_s) return reject_token("expired");
     if (verified.not_before_s && now_s + kClockSkewS < *verified.not_before_s) return reject_token("not valid yet");
+    if (is_revoked(*verified.principal)) return reject_token("revoked");
     return verified.principal;
   }
 
-  std::string sign_url(std::string_view method, std::string_view resource, double lifetime_s) const override {
-    return format_signature(std::llround(std::ceil(get_unix_time_s() + lifetime_s)), method, resource);
+  std::string get_active_key_id() const override { return get_keys()->front().id; }
+
+  std::string sign_url(const Principal& principal, std::string_view method, std::string_view resource,
+                       double lifetime_s) const override {
+    const UrlClaims claims{principal.subject, principal.token_id, principal.issued_at_s,
+                           std::llround(std::ceil(get_unix_time_s() + lifetime_s))};
+    return format_signature(get_keys()->front(), boost::algorithm::hex_lower(format_json(claims)), method, resource);
   }
 
-  Status verify_url(std::string_view signature, std::string_view method, std::string_view resource) const override {
-    int64_t expiry_s = 0;
-    std::from_chars(signature.begin(), signature.end(), expiry_s);
-    if (!equals_in_constant_time(signature, format_signature(expiry_s, method, resource))) {
+  Result<Principal> verify_url(std::string_view signature, std::string_view method,
+                               std::string_view resource) const override {
+    const std::string encoded_claims(signature.substr(0, signature.find('.')));
+    const SigningKeys keys = get_keys();
+    if (std::ranges::none_of(*keys, [&](const SigningKey& key) {
+          return equals_in_constant_time(signature, format_signature(key, encoded_claims, method, resource));
+        })) {
       return make_error(ErrorCode::unauthenticated, "the URL's signature is invalid for {}", method);
     }
-    if (get_unix_time_s() < static_cast<double>(expiry_s)) return {};
-    return make_error(ErrorCode::unauthenticated, "the URL's signature has expired");
+    const auto claims = FTA_TRY(parse_json<UrlClaims>(boost::algorithm::unhex(encoded_claims)));
+    if (get_unix_time_s() >= static_cast<double>(claims.exp)) {
+      return make_error(ErrorCode::unauthenticated, "the URL's signature has expired");
+    }
+    Principal principal{.subject = claims.sub, .token_id = claims.token_id, .issued_at_s = claims.iat};
+    if (!is_revoked(principal)) return principal;
+    return make_error(ErrorCode::unauthenticated, "the token that obtained this URL has been revoked");
+  }
+
+  void set_revocations(const std::vector<Revocation>& revocations) override {
+    const std::unique_lock lock(mutex_);
+    revoked_token_ids_.clear();
+    revoked_until_s_.clear();
+    for (const Revocation& revocation : revocations) {
+      if (revocation.kind == RevocationKind::token) {
+        revoked_token_ids_.insert(revocation.name);
+      } else {
+        revoked_until_s_[revocation.name] = revocation.is_blocked ? HUGE_VAL : revocation.revoked_at_s;
+      }
+    }
+  }
+
+  Status reload_keys() override {
+    const std::lock_guard reload_lock(reload_mutex_);
+    std::string stamp = get_file_stamp({secrets_directory_ / kSigningKeyFile});
+    if (stamp == key_file_stamp_) return {};
+    auto keys = std::make_shared<std::vector<SigningKey>>(FTA_TRY(read_signing_keys(secrets_directory_)));
+    key_file_stamp_ = std::move(stamp);
+    const std::unique_lock lock(mutex_);
+    keys_ = std::move(keys);
+    return {};
   }
 
  private:
-  std::string format_signature(int64_t expiry_s, std::string_view method, std::string_view resource) const {
-    return fmt::format("{}.{}", expiry_s, compute_hmac(url_key_, fmt::format("{} {} {}", expiry_s, method, resource)));
+  SigningKeys get_keys() const {
+    const std::shared_lock lock(mutex_);
+    return keys_;
+  }
+
+  bool is_revoked(const Principal& principal) const {
+    const std::shared_lock lock(mutex_);
+    const auto subject = revoked_until_s_.find(principal.subject);
+    return revoked_token_ids_.contains(principal.token_id) ||
+           (subject != revoked_until_s_.end() && static_cast<double>(principal.issued_at_s) <= subject->second);
   }
 
   Result<VerifiedToken> verify_with_cache(const std::string& token) const {
     {
-      const std::shared_lock lock(cache_mutex_);
+      const std::shared_lock lock(mutex_);
       const auto found = cache_.find(token);
-      if (found != cache_.end() && get_monotonic_s() < found->second.cache_expiry_s) return found->second;
+      if (found != cache_.end() && found->second.keys == keys_ && get_monotonic_s() < found->second.cache_expiry_s)
+        return found->second;
     }
     const VerifiedToken verified = FTA_TRY(verify_signature_and_claims(token));
-    const std::unique_lock lock(cache_mutex_);
+    const std::unique_lock lock(mutex_);
     if (cache_.size() >= kMaxCachedTokens) cache_.clear();
     return cache_[token] = verified;
   }
 
   // Checks everything but the time.
   Result<VerifiedToken> verify_signature_and_claims(const std::string& token) const {
-    if (std::ranges::count(token, '.') != 2) return reject_token("not a JWT");
+    std::string token_id = FTA_TRY(compute_token_id(token));
     const size_t claims_offset = token.find('.') + 1;
     const size_t signature_offset = token.rfind('.') + 1;
     const auto header = FTA_TRY(parse_segment<JwtHeader>(token.substr(0, claims_offset - 1)));
@@ -179,47 +242,52 @@ class JwtAuthority final : public TokenAuthority {
     const auto outside_issuer = issuers_.find(claims.iss);
     if (!is_own_issuer && outside_issuer == issuers_.end()) return reject_token("unknown issuer");
     const IssuerConfig& issuer = is_own_issuer ? own_issuer_ : outside_issuer->second.get_config();
-    const PublicKey key = is_own_issuer ? public_key_ : FTA_TRY(outside_issuer->second.find_key(header.kid));
+    const SigningKeys own_keys = get_keys();
+    const auto is_signer = [&](const PublicKey& key) { return has_valid_signature(token, key); };
+    const PublicKey key =
+        is_own_issuer ? own_keys->front().public_key : FTA_TRY(outside_issuer->second.find_key(header.kid));
     if (header.alg != key.algorithm) return reject_token(fmt::format("alg must be {}", key.algorithm));
-    if (!has_valid_signature(token, key)) return reject_token("wrong signature");
+    // The `kid` of an own token does not select the key, because that of release 0.1.0 is a constant.
+    if (is_own_issuer ? std::ranges::none_of(*own_keys, is_signer, &SigningKey::public_key) : !is_signer(key)) {
+      return reject_token("wrong signature");
+    }
     if (!has_audience(claims.aud, issuer.audiences)) return reject_token("wrong audience");
     if (!claims.exp && !is_own_issuer) return reject_token("no exp claim");
     Result<Principal> principal = create_principal(claims, issuer, is_own_issuer);
     if (!principal) return reject_token(principal.error().message);
+    principal->token_id = std::move(token_id);
     return VerifiedToken{std::make_shared<Principal>(std::move(*principal)), claims.nbf, claims.exp,
-                         get_monotonic_s() + std::min(kCacheLifetimeS, issuer.key_refresh_s)};
+                         get_monotonic_s() + std::min(kCacheLifetimeS, issuer.key_refresh_s), own_keys};
   }
 
-  const std::string private_key_;
-  const PublicKey public_key_;
-  const std::string url_key_;
+  const std::filesystem::path secrets_directory_;
   IssuerConfig own_issuer_;
   mutable std::map<std::string, Issuer> issuers_;
-  mutable std::shared_mutex cache_mutex_;
+  std::mutex reload_mutex_;  // Guards key_file_stamp_. Acquired before mutex_.
+  std::string key_file_stamp_;
+  mutable std::shared_mutex mutex_;
+  SigningKeys keys_;
+  std::unordered_set<std::string> revoked_token_ids_;
+  std::unordered_map<std::string, double> revoked_until_s_;  // By subject: the latest `iat` that is revoked.
   mutable std::unordered_map<std::string, VerifiedToken> cache_;
 };
 
 }  // namespace
 
-Status create_signing_key(const std::filesystem::path& secrets_directory) {
-  FTA_TRY(create_synced_directories(secrets_directory));
-  const std::filesystem::path path = secrets_directory / kSigningKeyFile;
-  if (const auto key = read_file(path); key || key.error().code != ErrorCode::not_found) {
-    return key.map([](const std::string&) {});
-  }
-  std::error_code error;
-  std::filesystem::permissions(secrets_directory, std::filesystem::perms::owner_all, error);
-  if (error) return make_error(ErrorCode::io_error, "chmod {}: {}", secrets_directory.string(), error.message());
-  return replace_file(path, generate_private_key());
+// The signature is left out, because one token has several valid ones. `jti` is optional, and unique only per issuer.
+Result<std::string> compute_token_id(std::string_view token) {
+  if (std::ranges::count(token, '.') != 2) return reject_token("not a JWT");
+  FTA_TRY(parse_segment<JwtHeader>(token.substr(0, token.find('.'))));
+  return compute_hmac("token id", token.substr(0, token.rfind('.'))).substr(0, kTokenIdLength);
 }
 
 Result<std::unique_ptr<TokenAuthority>> TokenAuthority::load(const ClusterConfig& config) {
-  std::string private_key = FTA_TRY(read_file(std::filesystem::path(config.secrets_directory) / kSigningKeyFile));
-  PublicKey public_key = FTA_TRY(derive_public_key(private_key));
   std::vector<IssuerConfig> issuers;
   const std::string& issuers_file = config.settings.token_issuers_file;
   if (!issuers_file.empty()) issuers = FTA_TRY(load_issuer_configs(issuers_file));
-  return std::make_unique<JwtAuthority>(config.cluster_id, std::move(private_key), std::move(public_key), issuers);
+  auto authority = std::make_unique<JwtAuthority>(config.cluster_id, config.secrets_directory, issuers);
+  FTA_TRY(authority->reload_keys());
+  return authority;
 }
 
 Result<std::shared_ptr<const Principal>> TokenAuthority::authenticate_bearer(std::string_view authorization) const {

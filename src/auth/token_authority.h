@@ -6,13 +6,13 @@
 #include <optional>
 
 #include "auth/principal.h"
+#include "auth/revocation.h"
 #include "common/config.h"
-#include "common/ids.h"
 
 namespace fta::auth {
 
-// Creates `secrets_directory` (mode 0700) and the cluster's signing key in it, unless the key exists.
-Status create_signing_key(const std::filesystem::path& secrets_directory);
+// Returns the 32 hexadecimal digits that name `token` in the access log and in revocations. They are no credential.
+Result<std::string> compute_token_id(std::string_view token);
 
 struct TokenClaims {
   std::string subject;
@@ -29,23 +29,27 @@ class TokenAuthority {
 
   virtual Result<std::string> create_token(const TokenClaims& claims) const = 0;
 
-  // Returns `unauthenticated` with the cause for an invalid token.
+  // Returns `unauthenticated` with the cause for an invalid or revoked token.
   virtual Result<std::shared_ptr<const Principal>> verify_token(std::string_view token) const = 0;
   // Verifies the value of an Authorization header.
   Result<std::shared_ptr<const Principal>> authenticate_bearer(std::string_view authorization) const;
 
-  // Returns a URL-safe value for a query parameter that authorizes `method` on `resource` for `lifetime_s`. `resource`
-  // is any text that contains everything the receiver relies on.
-  virtual std::string sign_url(std::string_view method, std::string_view resource, double lifetime_s) const = 0;
-  // Returns `unauthenticated` unless `signature` is an unexpired result of sign_url with the same arguments.
-  virtual Status verify_url(std::string_view signature, std::string_view method, std::string_view resource) const = 0;
+  // See signing_keys.h.
+  virtual std::string get_active_key_id() const = 0;
 
-  std::string sign_url(std::string_view method, FileId file_id, double lifetime_s) const {
-    return sign_url(method, std::to_string(file_id.value), lifetime_s);
-  }
-  Status verify_url(std::string_view signature, std::string_view method, FileId file_id) const {
-    return verify_url(signature, method, std::to_string(file_id.value));
-  }
+  // Returns a URL-safe value for a query parameter that authorizes `method` on `resource` for `lifetime_s`, on behalf
+  // of `principal`. `resource` is any text that contains everything the receiver relies on.
+  virtual std::string sign_url(const Principal& principal, std::string_view method, std::string_view resource,
+                               double lifetime_s) const = 0;
+  // Returns that principal, without grants. Fails with `unauthenticated` unless `signature` is an unexpired result of
+  // sign_url with the same arguments, or if the principal's token has been revoked.
+  virtual Result<Principal> verify_url(std::string_view signature, std::string_view method,
+                                       std::string_view resource) const = 0;
+
+  // Replaces all earlier revocations.
+  virtual void set_revocations(const std::vector<Revocation>& revocations) = 0;
+  // Reads the signing keys again if their file has changed. After a failure the previous keys stay in use.
+  virtual Status reload_keys() = 0;
 };
 
 }  // namespace fta::auth

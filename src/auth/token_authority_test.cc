@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 #include <openssl/pem.h>
 
-#include "auth/crypto.h"
+#include "auth/signing_keys.h"
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/random.h"
@@ -267,13 +267,27 @@ TEST_F(TokenTest, RejectsAnUnknownMemberInTheIssuersFile) {
 }
 
 TEST_F(TokenTest, UrlSignatureIsBoundToMethodFileAndExpiry) {
-  const std::string signature = authority->sign_url("GET", FileId{7}, 60);
-  EXPECT_TRUE(TokenAuthority::load(config).value()->verify_url(signature, "GET", FileId{7}));
-  EXPECT_FALSE(authority->verify_url(signature, "PUT", FileId{7}));
-  EXPECT_FALSE(authority->verify_url(signature, "GET", FileId{8}));
-  EXPECT_FALSE(authority->verify_url("9" + signature, "GET", FileId{7}));
-  EXPECT_FALSE(authority->verify_url("", "GET", FileId{7}));
-  EXPECT_FALSE(authority->verify_url(authority->sign_url("GET", FileId{7}, -2), "GET", FileId{7}));
+  const Principal user{"a.b \"c\""};
+  const std::string signature = authority->sign_url(user, "GET", "/7", 60);
+  EXPECT_EQ(TokenAuthority::load(config).value()->verify_url(signature, "GET", "/7").value().subject, user.subject);
+  EXPECT_FALSE(authority->verify_url(signature, "PUT", "/7"));
+  EXPECT_FALSE(authority->verify_url(signature, "GET", "/8"));
+  EXPECT_FALSE(authority->verify_url("9" + signature, "GET", "/7"));
+  EXPECT_FALSE(authority->verify_url("", "GET", "/7"));
+  EXPECT_FALSE(authority->verify_url(authority->sign_url(user, "GET", "/7", -2), "GET", "/7"));
+}
+
+TEST_F(TokenTest, RevokedSubjectKeepsOnlyLaterTokensUnlessItIsBlocked) {
+  Revocation revocation{.kind = RevocationKind::subject, .name = std::string(kIssuer) + "#user", .revoked_at_s = 100.5};
+  const std::string later_token = create_outside_token({{"iat", 101}});
+  authority->set_revocations({revocation});
+  EXPECT_THAT(get_rejection(create_outside_token({{"iat", 100}})), HasSubstr("revoked"));
+  EXPECT_THAT(get_rejection(create_outside_token()), HasSubstr("revoked"));
+  EXPECT_EQ(get_rejection(later_token), "accepted");
+  revocation.is_blocked = true;
+  authority->set_revocations({revocation});
+  EXPECT_THAT(get_rejection(later_token), HasSubstr("revoked"));
+  EXPECT_EQ(get_rejection(authority->create_token({"user"}).value()), "accepted");
 }
 
 }  // namespace

@@ -3,8 +3,6 @@
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
 
-#include <numeric>
-
 #include "buffer/health_monitor.h"
 #include "buffer/hot_files.h"
 #include "buffer/inventory.h"
@@ -15,24 +13,6 @@
 #include "node/audit_route.h"
 
 namespace fta::buffer {
-namespace {
-
-Status check_settings(const Settings& settings) {
-  const auto fractions = {settings.ingest_floor_fraction, settings.recall_floor_fraction,
-                          settings.repack_floor_fraction};
-  if (std::min(fractions) < 0 || std::accumulate(fractions.begin(), fractions.end(), 0.0) > 1 + 1e-9) {
-    return make_error(ErrorCode::invalid_argument,
-                      "ingest_floor_fraction, recall_floor_fraction and repack_floor_fraction must not be negative, "
-                      "and must sum to at most 1");
-  }
-  if (settings.scrub_rate_bytes_per_s <= 0 || settings.peer_timeout_s <= 0 || settings.notice_poll_interval_s <= 0) {
-    return make_error(ErrorCode::invalid_argument,
-                      "scrub_rate_bytes_per_s, peer_timeout_s and notice_poll_interval_s must be positive");
-  }
-  return {};
-}
-
-}  // namespace
 
 struct BufferNode::Parts {
   explicit Parts(node::NodeContext& node_context)
@@ -138,7 +118,6 @@ BufferNode::BufferNode(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) 
 BufferNode::~BufferNode() = default;
 
 Result<std::unique_ptr<BufferNode>> BufferNode::start(node::NodeContext& context) {
-  FTA_TRY(check_settings(context.config.settings));
   auto parts = std::make_unique<Parts>(context);
   context.membership.set_reporter(std::bind_front(&Parts::fill_report, parts.get()));
   FTA_TRY(reconcile_inventory(context, parts->local));

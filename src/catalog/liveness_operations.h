@@ -23,8 +23,9 @@ struct HeartbeatAnswer {
   bool has_node_changes = false;  // Since SendHeartbeat::cursor.
   // About a second ago, the catalog held replica notices or new mount orders for this node. This covers lost wake-ups.
   bool has_orders = false;
-  bool needs_report = false;  // This server has none yet.
-  FTA_FIELDS(HeartbeatAnswer, has_node_changes, has_orders, needs_report)
+  bool needs_report = false;        // This server has none yet.
+  int64_t revocations_version = 0;  // Changes with the answer to ListRevocations. Zero: that has always been empty.
+  FTA_FIELDS(HeartbeatAnswer, has_node_changes, has_orders, needs_report, revocations_version)
 };
 
 // Keeps the lease, or renews it after expiry; mounts and uploads that the expiry ended stay ended. Fails with `fenced`

@@ -146,10 +146,12 @@ void Membership::send_heartbeat() {
   {
     const std::lock_guard lock(reporter_mutex_);
     if (reporter_) reporter_(report);
+    report.alarms.insert(report.alarms.end(), process_alarms_.begin(), process_alarms_.end());
   }
   if (has_save_failed_) report.alarms.push_back("cannot write " + state_path_.native());
   const Result<HeartbeatAnswer> response = deliver_report(report);
   if (response) {
+    revocations_version_ = response->revocations_version;
     has_orders_ = response->has_orders;
     if (response->has_node_changes) wake_ups_.notify_listeners(WakeUp::nodes);
     return;
@@ -234,6 +236,11 @@ void Membership::set_reporter(std::function<void(NodeReport&)> reporter) {
     reporter_ = std::move(reporter);
   }
   if (has_report) send_heartbeat();
+}
+
+void Membership::set_process_alarms(std::vector<std::string> alarms) {
+  const std::lock_guard lock(reporter_mutex_);
+  process_alarms_ = std::move(alarms);
 }
 
 void Membership::halt_cluster(const std::string& reason) {

@@ -63,6 +63,12 @@ class Membership {
   // destroying what it refers to. The first report is sent by this call, so a node that is ready has reported.
   void set_reporter(std::function<void(NodeReport&)> reporter);
 
+  // Sets the alarms that each report has in addition to the reporter's.
+  void set_process_alarms(std::vector<std::string> alarms);
+
+  // HeartbeatAnswer::revocations_version of the last heartbeat. Negative until one has been answered.
+  int64_t get_revocations_version() const { return revocations_version_; }
+
   // HeartbeatAnswer::has_orders of the last heartbeat.
   bool has_orders() const { return has_orders_; }
 
@@ -82,6 +88,7 @@ class Membership {
   std::string node_name_;
   Role role_ = Role::buffer;
   std::atomic<bool> has_orders_ = false;
+  std::atomic<int64_t> revocations_version_ = -1;
   std::atomic<bool> has_save_failed_ = false;
   std::filesystem::path state_path_;
   std::string saved_state_;
@@ -95,6 +102,7 @@ class Membership {
   double delivered_at_s_ = 0;
   std::mutex reporter_mutex_;
   std::function<void(NodeReport&)> reporter_;
+  std::vector<std::string> process_alarms_;
   std::timed_mutex refresh_mutex_;
   double refresh_started_at_s_ = 0;  // Of the last one that succeeded.
   mutable std::mutex nodes_mutex_;

@@ -12,6 +12,7 @@ Status FindingsPublisher::publish_findings(const PeerStates& states, const Dispu
   for (const auto& [name, state] : states) {
     if (!state.warning.empty()) alarms[name] = state.warning;
     if (const std::string finding = describe_finding(state); !finding.empty()) alarms[name] = finding;
+    if (!state.tls_alarm.empty()) alarms.emplace(name, state.tls_alarm);  // Unless it has a more urgent alarm.
   }
   // There is one source, so that a new primary replaces the disputes of its predecessor.
   const std::string request = json::serialize(json::object{{"source", "catalog"},

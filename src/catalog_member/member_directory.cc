@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "catalog_member/member_certificates.h"
 #include "common/process.h"
 
 namespace fta::catalog_member {
@@ -31,9 +32,8 @@ Status drop_privileges(const std::filesystem::path& path, const std::string& use
 
 Result<MemberDirectory> MemberDirectory::enter_directory(const std::filesystem::path& path, Settings& settings) {
   std::vector<std::tuple<std::string*, const char*, std::string>> tls_files;
-  for (const auto& [setting, name] : {std::pair(&settings.tls_certificate_file, "certificate.pem"),
-                                      {&settings.tls_key_file, "key.pem"},
-                                      {&settings.tls_ca_file, "ca.pem"}}) {
+  for (const auto& [field, name] : kTlsCopies) {
+    std::string* setting = &(settings.*field);
     if (!setting->empty()) tls_files.emplace_back(setting, name, FTA_TRY(read_file(*setting)));
   }
   FTA_TRY(create_synced_directories(path));

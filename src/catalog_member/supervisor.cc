@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "auth/crypto.h"
+#include "catalog_member/member_certificates.h"
 #include "catalog_member/member_process.h"
 #include "catalog_member/order_executor.h"
 #include "catalog_member/server_log.h"
@@ -88,6 +89,8 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
                                                    .tls_key_file = settings.tls_key_file,
                                                    .allow_plaintext = settings.allow_plaintext},
                                                   [&](http::Exchange& exchange) { return handle_request(exchange); }));
+  const std::jthread tls_watcher = watch_tls_copies(
+      directory_, [&] { verifier_.set_tls_alarm(fmt::format("{}", fmt::join(server->list_tls_alarms(), "; "))); });
   return OrderExecutor(
              members_, postgresql, *runner_,
              {std::bind_front(&Supervisor::report_state, this), std::bind_front(&Supervisor::should_replace_copy, this),

@@ -26,8 +26,9 @@ struct VerificationState {
   std::string dispute;                         // Not empty while a copy differs and no third one decides.
   std::string warning;                         // Damage that all members share, or the reason why passes do not finish.
   std::vector<std::string> differing_members;  // In the last pass. Each of them starts a pass of its own at once.
-  FTA_FIELDS(VerificationState, copy_status, is_primary, origin, is_verified, verified_age_s, damage, dispute, warning,
-             differing_members)
+  std::string tls_alarm;                       // It reaches the catalog together with the findings.
+  FTA_FIELDS(VerificationState, tls_alarm, copy_status, is_primary, origin, is_verified, verified_age_s, damage,
+             dispute, warning, differing_members)
 };
 
 // For an operator. Returns "" unless the copy is damaged or disputed.

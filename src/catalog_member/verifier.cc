@@ -91,6 +91,11 @@ void Verifier::ignore_absent_members() {
   ignores_absent_members_ = true;
 }
 
+void Verifier::set_tls_alarm(std::string alarm) {
+  const std::lock_guard lock(mutex_);
+  state_.tls_alarm = std::move(alarm);
+}
+
 void Verifier::watch_peers() {
   PeerStates states = options_.get_peer_states();
   const VerificationState own = states[options_.name] = get_state();

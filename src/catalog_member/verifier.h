@@ -37,6 +37,8 @@ class Verifier {
   // An operator's decision that the members that do not answer are lost. It lasts until there is a primary.
   void ignore_absent_members();
 
+  void set_tls_alarm(std::string alarm);
+
  private:
   void watch_peers();
   void verify_if_due(const std::stop_token& stop);

@@ -29,7 +29,9 @@ struct MembershipChanges {
   Incarnation leader_incarnation;
   std::optional<std::string> halt_reason;
   std::vector<NodeId> node_ids_with_orders;  // See HeartbeatAnswer::has_orders.
-  FTA_FIELDS(MembershipChanges, list_version, rows, term, leader_incarnation, halt_reason, node_ids_with_orders)
+  int64_t revocations_version = 0;
+  FTA_FIELDS(MembershipChanges, revocations_version, list_version, rows, term, leader_incarnation, halt_reason,
+             node_ids_with_orders)
 };
 
 // Gives the next version to the nodes that have changed, and returns the rows with a version above `after_version`.

@@ -24,6 +24,7 @@ NodeTable::NodeTable(const Settings& settings, std::string server_id, double now
 
 void NodeTable::apply_membership(MembershipChanges changes, double now_s) {
   list_version_ = changes.list_version;
+  revocations_version_ = changes.revocations_version;
   term_ = changes.term;
   leader_incarnation_ = changes.leader_incarnation;
   halt_reason_ = std::move(changes.halt_reason);
@@ -62,7 +63,7 @@ Result<catalog::HeartbeatAnswer> NodeTable::record_heartbeat(catalog::SendHeartb
   const auto entry = nodes_.find(node_id);
   // Its registration has not been loaded yet.
   if (entry == nodes_.end() || entry->second.info.incarnation < incarnation)
-    return catalog::HeartbeatAnswer{.needs_report = true};
+    return catalog::HeartbeatAnswer{.needs_report = true, .revocations_version = revocations_version_};
   Node& node = entry->second;
   if (halt_reason_) return make_error(ErrorCode::halted, "{}", *halt_reason_);
   if (node.info.incarnation != incarnation || node.info.is_removed) {
@@ -77,7 +78,7 @@ Result<catalog::HeartbeatAnswer> NodeTable::record_heartbeat(catalog::SendHeartb
     node.record.set_report(std::move(*heartbeat.report));
   }
   return catalog::HeartbeatAnswer{feed_.has_changes(node.info.role, heartbeat.cursor), node.has_orders,
-                                  !node.has_report};
+                                  !node.has_report, revocations_version_};
 }
 
 void NodeTable::record_drives(const catalog::ReportDrives& report) {

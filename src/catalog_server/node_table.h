@@ -60,6 +60,7 @@ class NodeTable {
   const double lease_timeout_s_;
   const double leader_timeout_s_;
   int64_t list_version_ = 0;
+  int64_t revocations_version_ = 0;
   catalog::Term term_;
   Incarnation leader_incarnation_;
   std::optional<std::string> halt_reason_;

@@ -45,6 +45,7 @@ CLI::Validator make_path_normalizer();
 CLI::Validator make_unit_parser(const std::string& key);  // See parse_quantity.
 
 void add_file_commands(CLI::App& app, CommandSet& commands);
+void add_credential_commands(CLI::App& app, CommandSet& commands);
 void add_operator_commands(CLI::App& app, CommandSet& commands);
 void add_media_commands(CLI::App& app, CommandSet& commands);  // Extends the groups `class` and `tape`.
 

@@ -1,7 +1,6 @@
 // The arguments of the operator's commands. Most are one call of the admin API.
 #include <boost/algorithm/string/join.hpp>
 
-#include "auth/token_authority.h"
 #include "catalog/name_operations.h"
 #include "cli/admin_calls.h"
 #include "cli/reports.h"
@@ -175,26 +174,6 @@ void add_protection_commands(CLI::App& app, CommandSet& commands) {
       ->transform(make_path_normalizer());
 }
 
-void add_token_commands(CLI::App& token, CommandSet& commands) {
-  auto& claims = commands.make_options<auth::TokenClaims>() = {.lifetime_s = 86'400};
-  auto& scopes = commands.make_options<std::vector<std::string>>();
-  CLI::App& create = commands.add_local_command(
-      token, "create", "Print a token from the cluster's own issuer; needs --dir", [&]() -> Status {
-        const ClusterConfig config = FTA_TRY(mark_as_local(launcher::read_cluster_config(commands.get_directory())));
-        claims.scopes = boost::join(scopes, " ");
-        fmt::print("{}\n", FTA_TRY(FTA_TRY(mark_as_local(auth::TokenAuthority::load(config)))->create_token(claims)));
-        return {};
-      });
-  const auto check_scope = [](const std::string& scope) -> std::string {
-    const auto grants = auth::parse_scopes(scope);
-    if (!grants) return grants.error().message;
-    return grants->empty() ? scope + " is not one of storage.{read,create,modify,stage,poll}:/PATH and fta.admin" : "";
-  };
-  create.add_option("--subject", claims.subject, "The user's name")->required();
-  create.add_option("--scope", scopes, "Such as storage.read:/data or fta.admin")->required()->check(check_scope);
-  create.add_option("--lifetime", claims.lifetime_s, "Default: 1d")->transform(make_unit_parser("lifetime_s"));
-}
-
 }  // namespace
 
 void add_operator_commands(CLI::App& app, CommandSet& commands) {
@@ -208,7 +187,7 @@ void add_operator_commands(CLI::App& app, CommandSet& commands) {
   add_class_commands(CommandSet::add_group(app, "class", "List, define and set storage classes, and migrate files"),
                      commands);
   add_media_commands(app, commands);
-  add_token_commands(CommandSet::add_group(app, "token", "Create tokens"), commands);
+  add_credential_commands(app, commands);
 }
 
 }  // namespace fta::cli

@@ -61,8 +61,9 @@ struct HttpSettings {
   bool allow_plaintext = false;    // Permits plain HTTP on an address other than loopback.
   std::string token_issuers_file;  // Outside token issuers: see docs/security.md.
   std::string log_level = "info";
+  int64_t access_log_max_bytes = 1'000'000'000;  // Per node. Zero disables the access log.
   FTA_FIELDS(HttpSettings, idle_timeout_s, max_connections, tls_certificate_file, tls_key_file, tls_ca_file,
-             allow_plaintext, token_issuers_file, log_level)
+             allow_plaintext, token_issuers_file, log_level, access_log_max_bytes)
 };
 
 struct BufferSettings {
@@ -86,7 +87,7 @@ struct GatewaySettings {
   double retry_after_s = 5;                 // Retry-After for a full buffer and for a file that is not on disk.
   int64_t redirect_threshold_bytes = 1'000'000'000;  // A shorter read of another node's replica is proxied.
   std::string site_name = "fta";                     // The sitename of Tape REST API discovery.
-  std::string third_party_copy_hosts;                // Comma-separated HOST or HOST:PORT. Empty disables COPY.
+  std::string third_party_copy_hosts;                // See common/host_patterns.h. Empty disables COPY.
   std::string third_party_copy_ca_file;              // Empty for the system's authorities.
   FTA_FIELDS(GatewaySettings, pin_lifetime_s, max_pin_lifetime_s, read_pin_lifetime_s, retry_after_s,
              redirect_threshold_bytes, site_name, third_party_copy_hosts, third_party_copy_ca_file)

@@ -8,8 +8,11 @@
 
 namespace fta {
 
+// Returns a string in lower case without surrounding white space, and any other value as it is.
+json::value normalize_keyword(const json::value& value);
+
 // Parses a number with an optional unit that suits the suffix of `key`: "2PB" for _bytes, "400MB/s" for _bytes_per_s,
-// "90d" for _s.
+// "90d" for _s. The unit can have any case.
 Result<double> parse_quantity(std::string_view key, std::string_view text);
 
 // `value` has the key's type, or is a string in the syntax of `--set`.

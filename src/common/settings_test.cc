@@ -22,10 +22,27 @@ TEST(Settings, AcceptsTheUnitsOfEachSuffix) {
   EXPECT_THAT(settings.catalog_parameters, testing::ElementsAre("work_mem=8MB", "jit=off"));
 }
 
+TEST(Settings, IgnoresTheCaseOfUnitsAndKeywords) {
+  Settings settings;
+  for (const char* assignment : {"tape_capacity_bytes = 18tb", "buffer_capacity_bytes=1 GIB", "mount_s=2 Min",
+                                 "log_level=WARNING", "allow_plaintext=Yes", "scheduling_policy=FIFO"}) {
+    ASSERT_TRUE(apply_assignment(settings, assignment)) << assignment;
+  }
+  ASSERT_TRUE(assign_setting(settings, "third_party_copy_hosts", json::array{"a.test", "*.b.test"}));
+  EXPECT_EQ(settings.tape_capacity_bytes, 18'000'000'000'000);
+  EXPECT_EQ(settings.buffer_capacity_bytes, 1 << 30);
+  EXPECT_DOUBLE_EQ(settings.mount_s, 120);
+  EXPECT_EQ(settings.log_level, "warning");
+  EXPECT_TRUE(settings.allow_plaintext);
+  EXPECT_EQ(settings.scheduling_policy, SchedulingPolicy::fifo);
+  EXPECT_EQ(settings.third_party_copy_hosts, "a.test,*.b.test");
+}
+
 TEST(Settings, NamesTheKeyOfAnInvalidAssignment) {
   for (const std::string assignment :
        {"drive=1", "drives", "drives=", "drives=1.5", "drives=-1", "drives=3e10", "drives=2GB", "mount_s=nan",
-        "mount_s=1MB", "tape_capacity_bytes=1MB/s", "tape_capacity_bytes=1e30", "allow_plaintext=1"}) {
+        "mount_s=1MB", "tape_capacity_bytes=1MB/s", "tape_capacity_bytes=1e30", "allow_plaintext=1",
+        "drive_rate_bytes_per_s=3Gb/s"}) {
     Settings settings;
     const Status status = apply_assignment(settings, assignment);
     ASSERT_FALSE(status) << assignment;

@@ -36,14 +36,16 @@ constexpr std::array<MethodHandler, 9> kMethodHandlers{{{"GET", handle_get, fals
                                                         {"COPY", handle_copy, true}}};
 
 // A bearer token takes precedence over a signature, because gfal2 reuses a redirect after its signature has expired.
-Result<std::shared_ptr<const auth::Principal>> authenticate_request(const Gateway& gateway,
-                                                                    const http::Request& request) {
-  auto principal = gateway.context.authenticate_request(request);
+Result<std::shared_ptr<const auth::Principal>> authenticate_request(const Gateway& gateway, http::Exchange& exchange) {
+  const http::Request& request = exchange.get_request();
+  auto principal = gateway.context.authenticate_request(exchange);
   const std::string_view signature = request.get_parameter(kSignatureParameter);
   if (principal || signature.empty()) return principal;
   const std::string path = FTA_TRY(normalize_path(request.path));
-  FTA_TRY(gateway.context.tokens.verify_url(signature, request.method, path));
-  return std::make_shared<const auth::Principal>(auth::Principal{"signed-url", {{auth::Permission::read, path}}});
+  auth::Principal signer = FTA_TRY(gateway.context.tokens.verify_url(signature, request.method, path));
+  signer.grants = {{auth::Permission::read, path}};
+  node::record_principal(exchange, signer);
+  return std::make_shared<const auth::Principal>(std::move(signer));
 }
 
 // Ignoring a condition could destroy a file that the client has not seen, or mix two versions in a resumed download.
@@ -61,7 +63,7 @@ Status check_conditions_are_supported(const http::Request& request, bool is_muta
 
 Status handle_request(Gateway& gateway, http::Exchange& exchange) {
   const http::Request& request = exchange.get_request();
-  const auto principal = FTA_TRY(authenticate_request(gateway, request));
+  const auto principal = FTA_TRY(authenticate_request(gateway, exchange));
   const catalog::UserScope user_scope(principal->subject);
   const Call call{gateway, exchange, *principal, FTA_TRY(normalize_path(request.path))};
   const auto handler = std::ranges::find(kMethodHandlers, request.method, &MethodHandler::method);

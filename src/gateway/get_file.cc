@@ -62,7 +62,7 @@ std::optional<std::string> choose_redirect(const Call& call, const catalog::Entr
   const Result<std::string> node_url = context.membership.look_up_url(node_id);
   if (!node_url) return std::nullopt;  // This node may still be able to read the other replica.
   // The signature covers the path, not the file id, so that a replacement in between does not turn into a 404.
-  const std::string signature = context.tokens.sign_url("GET", call.path, kSignedUrlLifetimeS);
+  const std::string signature = context.tokens.sign_url(call.principal, "GET", call.path, kSignedUrlLifetimeS);
   return *node_url + http::encode_path(call.path) + http::format_query({{kSignatureParameter, signature}});
 }
 

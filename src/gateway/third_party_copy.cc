@@ -7,6 +7,7 @@
 #include <boost/url.hpp>
 
 #include "common/clock.h"
+#include "common/host_patterns.h"
 #include "gateway/get_file.h"
 #include "gateway/put_file.h"
 
@@ -104,6 +105,14 @@ class Transfer {
                     get_unix_time_s(), transferred_bytes_));
   }
 
+  // The response's own status and length say nothing about the copy.
+  void record_outcome(bool is_push, const Status& outcome) const {
+    http::ExchangeRecord& record = call_.exchange.get_record();
+    if (const auto url = http::parse_url(remote_.url)) (is_push ? record.destination : record.source) = url->host;
+    record.copied_bytes = transferred_bytes_;
+    if (!outcome) record.error = outcome.error().code;
+  }
+
  private:
   using StreamPointer = std::unique_ptr<http::Stream>;
 
@@ -132,7 +141,7 @@ class Transfer {
   Status check_url(const std::string& text) const {
     const auto url = http::parse_url(text);
     if (!url) return make_error(ErrorCode::invalid_argument, "the remote URL is not a valid http or https URL");
-    if (is_host_allowed(*url, call_.gateway.get_settings().third_party_copy_hosts)) return {};
+    if (matches_host_patterns(call_.gateway.get_settings().third_party_copy_hosts, url->host, url->port)) return {};
     return make_error(ErrorCode::permission_denied, "third_party_copy_hosts does not list host {} port {}", url->host,
                       url->port);
   }
@@ -235,6 +244,24 @@ class Transfer {
                         .parse_trailers = parse_trailers};
   }
 
+  // Sends the body of a PUT and reads the response head. Returns false if that came before the end of the body.
+  Result<bool> send_body(const catalog::Entry& entry, http::Stream& stream) {
+    constexpr double kContinueTimeoutS = 3;
+    if (!FTA_TRY(stream.await_continue_for(kContinueTimeoutS))) return false;
+    transferred_bytes_ = 0;
+    Status write_status;
+    const Status status = read_stored_file(entry, [&](size_t, std::string_view data) {
+      write_status = stream.write(data);
+      return write_status ? report_progress(data.size()) : write_status;
+    });
+    // A server that was only slow can still redirect or refuse, and then close the connection.
+    if (!write_status && stream.read_head()) return false;
+    FTA_TRY(status);
+    FTA_TRY(stream.finish_request());
+    FTA_TRY(stream.read_head());
+    return true;
+  }
+
   Result<PutAnswer> send_file(const catalog::Entry& entry, bool is_exclusive) {
     http::ClientRequest request = remote_;
     request.method = "PUT";
@@ -244,17 +271,12 @@ class Transfer {
     bool is_redirected = false;
     const auto send_request = [&](const http::ClientRequest& next) -> Result<StreamPointer> {
       is_redirected = next.url != remote_.url;
-      StreamPointer stream = FTA_TRY(call_.gateway.external_client.open_upload(next, entry.size, entry.size > 0));
-      is_sent = FTA_TRY(stream->await_continue());
-      if (is_sent) {
-        FTA_TRY(read_stored_file(entry, [&](size_t, std::string_view data) -> Status {
-          FTA_TRY(stream->write(data));
-          return report_progress(data.size());
-        }));
-        FTA_TRY(stream->finish_request());
+      constexpr int kExpectationFailed = 417;
+      for (bool expects_continue = entry.size > 0;; expects_continue = false) {
+        StreamPointer stream = FTA_TRY(call_.gateway.external_client.open_upload(next, entry.size, expects_continue));
+        is_sent = FTA_TRY(send_body(entry, *stream));
+        if (!expects_continue || stream->get_head().status != kExpectationFailed) return stream;
       }
-      FTA_TRY(stream->read_head());
-      return stream;
     };
     const int status = FTA_TRY(follow_redirects(request, send_request))->get_head().status;
     if (status != 200 && status != 201 && status != 204) return make_status_error("PUT", status);
@@ -307,15 +329,6 @@ class Transfer {
 
 }  // namespace
 
-bool is_host_allowed(const http::Url& url, std::string_view allowed_hosts) {
-  const std::string host = url.host.find(':') == std::string::npos ? url.host : "[" + url.host + "]";
-  std::vector<std::string> entries;
-  boost::split(entries, allowed_hosts, [](char character) { return character == ',' || character == ' '; });
-  return !host.empty() && std::ranges::any_of(entries, [&](const std::string& entry) {
-    return boost::iequals(entry, host) || boost::iequals(entry, fmt::format("{}:{}", host, url.port));
-  });
-}
-
 Status handle_copy(const Call& call) {
   if (call.gateway.get_settings().third_party_copy_hosts.empty()) {
     // On 501, unlike 403, gfal2 copies the bytes itself.
@@ -337,6 +350,7 @@ Status handle_copy(const Call& call) {
   Transfer transfer(call, source.empty() ? destination : source,
                     FTA_TRY(get_transfer_headers(call.exchange.get_request())), FTA_TRY(is_checksum_required(call)));
   const Status status = source.empty() ? transfer.push_file() : transfer.pull_file();
+  transfer.record_outcome(source.empty(), status);
   if (!status && !call.exchange.has_begun_response()) {
     return call.respond_with_error(status.error(), get_upload_status(status.error()));
   }

@@ -50,6 +50,7 @@ Status handle_mkcol(const Call& call) {
 Status handle_move(const Call& call) {
   const auto destination = parse_url_path(call.get_header("Destination"));
   if (!destination) return make_error(ErrorCode::invalid_argument, "Destination: {}", destination.error().message);
+  call.exchange.get_record().destination = *destination;
   FTA_TRY(check_not_reserved(*destination));
   FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
   FTA_TRY(call.principal.require_permission(auth::Permission::create, *destination));

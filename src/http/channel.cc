@@ -240,8 +240,9 @@ void start_web_socket(TcpSocket socket, const TlsContext& tls, std::shared_ptr<C
   const Executor executor = socket.get_executor();
   const auto post_start = [&](auto endpoint) { asio::post(executor, [=] { start(*endpoint); }); };
   if (!tls) return post_start(std::make_shared<WebSocket<TcpSocket>>(std::move(handler), std::move(socket)));
-  SSL_CTX_up_ref(tls.get());
-  asio::ssl::context context(tls.get());  // The stream takes its own reference.
+  const auto snapshot = tls->get_snapshot();
+  SSL_CTX_up_ref(snapshot.get());
+  asio::ssl::context context(snapshot.get());  // The stream takes its own reference.
   post_start(std::make_shared<WebSocket<TlsSocket>>(std::move(handler), std::move(socket), context));
 }
 

@@ -16,6 +16,16 @@ class ConnectionPool {
 
   const ClientOptions& get_options() const { return options_; }
 
+  std::string get_bearer_token() {
+    const std::lock_guard lock(mutex_);
+    return bearer_token_;
+  }
+
+  void set_bearer_token(std::string token) {
+    const std::lock_guard lock(mutex_);
+    bearer_token_ = std::move(token);
+  }
+
   // Returns the most recently used connection that is still open, or nullptr.
   std::unique_ptr<Connection> take_connection(const Url& url) {
     while (true) {
@@ -76,6 +86,7 @@ class ConnectionPool {
   std::once_flag tls_once_;
   Result<TlsContext> tls_context_;
   std::mutex mutex_;
+  std::string bearer_token_ = options_.bearer_token;
   std::map<Origin, std::deque<IdleConnection>> idle_connections_;
   std::jthread sweeper_;  // Starts with the first idle connection.
 };
@@ -118,7 +129,7 @@ class PooledStream final : public Stream {
         stop_(request.stop),
         timeout_s_(request.io_timeout_s.value_or(pool_->get_options().io_timeout_s)),
         is_continue_pending_(upload && upload->expects_continue) {
-    const std::string& token = pool_->get_options().bearer_token;
+    const std::string token = pool_->get_bearer_token();
     if (!token.empty() && !headers_.find("Authorization")) headers_.add("Authorization", "Bearer " + token);
   }
 
@@ -132,6 +143,17 @@ class PooledStream final : public Stream {
   Result<bool> await_continue() override {
     while (is_continue_pending_ && !has_head_) FTA_TRY(read_next_head());
     return !has_head_;
+  }
+
+  Result<bool> await_continue_for(double max_wait_s) override {
+    if (!is_continue_pending_) return await_continue();
+    connection_->get_socket().set_timeout(max_wait_s);
+    const Status input = connection_->await_input();
+    connection_->get_socket().set_timeout(timeout_s_);
+    if (input) return await_continue();
+    if (input.error().code == ErrorCode::timeout) return true;
+    FTA_TRY(can_resend_ && input.error().code == ErrorCode::unavailable ? resend_request() : input);
+    return await_continue_for(max_wait_s);
   }
 
   Status write(std::span<const std::string_view> parts) override {
@@ -254,6 +276,8 @@ Result<Response> Stream::read_response(size_t max_bytes) {
 }
 
 Client::Client(ClientOptions options) : pool_(std::make_shared<ConnectionPool>(std::move(options))) {}
+
+void Client::set_bearer_token(std::string token) { pool_->set_bearer_token(std::move(token)); }
 
 Result<Response> Client::send(const ClientRequest& request) const {
   return FTA_TRY(open_download(request))->read_response();

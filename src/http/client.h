@@ -14,7 +14,7 @@ struct ClientOptions {
   double connect_timeout_s = 3;
   double io_timeout_s = 60;  // Without progress.
   std::string bearer_token;  // Sent with each request that has no Authorization header.
-  std::string tls_ca_file;   // PEM. Empty for the system's authorities.
+  std::string tls_ca_file;   // A PEM file or a directory. Empty for the system's authorities.
   size_t max_idle_connections_per_host = 512;
 };
 
@@ -37,6 +37,8 @@ class Stream {
   // Upload steps, in order: await_continue, write..., finish_request, then the response.
   // Returns true after `100 Continue`, or false if the server sent its final response (refusal or redirect) instead.
   virtual Result<bool> await_continue() = 0;
+  // For a server that may ignore Expect: also returns true after `max_wait_s` of silence (RFC 9110, section 10.1.1).
+  virtual Result<bool> await_continue_for(double max_wait_s) = 0;
   // After a failed write, read_response can still return the refusal that caused it.
   virtual Status write(std::span<const std::string_view> parts) = 0;
   Status write(std::string_view data) { return write(std::span(&data, 1)); }
@@ -73,6 +75,9 @@ class ConnectionPool;
 class Client {
  public:
   explicit Client(ClientOptions options = {});
+
+  // Replaces ClientOptions::bearer_token for later requests.
+  void set_bearer_token(std::string token);
 
   // Returns the response, whatever its status: see parse_problem_response.
   Result<Response> send(const ClientRequest& request) const;

@@ -45,6 +45,7 @@ class ConnectionExchange final : public Exchange {
   }
 
   const Request& get_request() const override { return request_; }
+  ExchangeRecord& get_record() override { return record_; }
 
   Status accept_body() override {
     if (!is_continue_pending_) return {};
@@ -57,6 +58,7 @@ class ConnectionExchange final : public Exchange {
     FTA_TRY(accept_body());
     auto size = connection_.read_body(buffer);
     if (!size) is_keep_alive_ = false;
+    record_.received_bytes += static_cast<int64_t>(size.value_or(0));
     return size;
   }
 
@@ -73,16 +75,19 @@ class ConnectionExchange final : public Exchange {
     std::string start = fmt::format("HTTP/1.1 {} {}\r\nDate: {}\r\n{}", status, get_reason_phrase(status),
                                     format_http_date(get_unix_time_s()), is_keep_alive_ ? "" : "Connection: close\r\n");
     FTA_TRY(connection_.begin_message(std::move(start), headers, framing, content_length));
-    status_ = status;
+    record_.status = status;
     return framing == Framing::chunked ? connection_.flush() : Status();
   }
 
   Status write(std::span<const std::string_view> parts) override {
     FTA_CHECK(has_begun_response());
-    return connection_.write_body(parts);
+    FTA_TRY(connection_.write_body(parts));
+    if (request_.method == "HEAD") return {};
+    for (const std::string_view part : parts) record_.sent_bytes += std::ssize(part);
+    return {};
   }
 
-  bool has_begun_response() const override { return status_ != 0; }
+  bool has_begun_response() const override { return record_.status != 0; }
   bool is_peer_closed() const override { return connection_.get_socket().is_peer_closed(); }
   std::stop_token get_stop_token() const override { return stop_; }
   void set_io_timeout(double timeout_s) override { connection_.get_socket().set_timeout(timeout_s); }
@@ -90,13 +95,12 @@ class ConnectionExchange final : public Exchange {
     connection_.get_socket().set_reader_liveness_check(std::move(is_alive));
   }
   const Headers& get_trailers() const override { return connection_.get_trailers(); }
-  int get_status() const { return status_; }
 
   // Completes or aborts the response after a handler returned `result`. Returns true if another request can follow.
   bool finish_response(Status result) {
     release_buffered_bytes();
     if (result && !has_begun_response()) result = make_error(ErrorCode::internal, "the handler sent no response");
-    if (!result) log_error(result.error());
+    if (!result) record_error(result.error());
     if (!result && !has_begun_response()) result = respond_with_error(result.error());
     if (!result) {
       static_cast<void>(connection_.flush());  // The client sees the head, and then the truncation.
@@ -129,7 +133,8 @@ class ConnectionExchange final : public Exchange {
     buffered_bytes_ = 0;
   }
 
-  void log_error(const Error& error) const {
+  void record_error(const Error& error) {
+    record_.error = error.code;
     const auto level = get_http_status(error.code) == 500 ? spdlog::level::err : spdlog::level::debug;
     spdlog::log(level, "{} {} failed: {}", request_.method, request_.path, error.message);
   }
@@ -157,7 +162,7 @@ class ConnectionExchange final : public Exchange {
   std::atomic<int64_t>& free_body_bytes_;
   int64_t buffered_bytes_ = 0;
   Request request_;
-  int status_ = 0;
+  ExchangeRecord record_{.client_address = connection_.get_socket().get_peer_address()};
   bool is_http_1_1_ = true;
   bool is_keep_alive_ = false;
   bool is_continue_pending_ = false;
@@ -217,8 +222,8 @@ bool serve_request(Connection& connection, const Handler& handler, const ServerO
       head ? exchange.set_request(std::move(*head), allows_keep_alive) : reject_head(exchange, head.error());
   if (head && result) result = call_handler(handler, exchange);
   const bool is_reusable = exchange.finish_response(std::move(result));
-  if (options.on_exchange)
-    options.on_exchange(exchange.get_request(), exchange.get_status(), get_monotonic_s() - start_s);
+  exchange.get_record().duration_s = get_monotonic_s() - start_s;
+  if (options.on_exchange) options.on_exchange(exchange.get_request(), exchange.get_record());
   return is_reusable;
 }
 

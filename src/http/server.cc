@@ -35,6 +35,10 @@ class ThreadedServer final : public Server {
     return running_threads_.size();
   }
 
+  std::vector<std::string> list_tls_alarms() const override {
+    return tls_context_ ? tls_context_->list_alarms() : std::vector<std::string>();
+  }
+
  private:
   void accept_connections(const std::stop_token& stop) {
     listener_->set_timeout(kReapIntervalS);
@@ -119,7 +123,8 @@ class ThreadedServer final : public Server {
 Result<std::unique_ptr<Server>> Server::start(ServerOptions options, Handler handler) {
   TlsContext tls_context;
   if (!options.tls_certificate_file.empty() || !options.tls_key_file.empty()) {
-    tls_context = FTA_TRY(create_server_tls_context(options.tls_certificate_file, options.tls_key_file));
+    tls_context =
+        FTA_TRY(create_server_tls_context(options.tls_certificate_file, options.tls_key_file, options.tls_ca_file));
   }
   auto listener = FTA_TRY(Socket::listen(options.listen_address, options.port));
   if (!tls_context && !options.allow_plaintext && !listener->is_bound_to_loopback()) {

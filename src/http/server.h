@@ -30,12 +30,29 @@ struct Request {
   }
 };
 
+// What an exchange did, for metrics and the access log.
+struct ExchangeRecord {
+  int status = 0;  // 0 if there was no response.
+  double duration_s = 0;
+  std::string_view client_address;
+  int64_t received_bytes = 0;  // Of the bodies.
+  int64_t sent_bytes = 0;
+  std::optional<ErrorCode> error;  // Also set if the failure came after a success status.
+  // Handlers set the remaining members.
+  std::string user;
+  std::string token_id;
+  std::string source;  // The other end of a COPY or MOVE, without credentials.
+  std::string destination;
+  std::optional<int64_t> copied_bytes;
+};
+
 // One request and its response; used by one thread at a time. Connection failures are `unavailable` or `timeout`.
 class Exchange {
  public:
   virtual ~Exchange() = default;
 
   virtual const Request& get_request() const = 0;
+  virtual ExchangeRecord& get_record() = 0;
 
   // Sends `100 Continue` if the client waits for it. The first read does this too; a response before then replaces it.
   virtual Status accept_body() = 0;
@@ -115,9 +132,10 @@ struct ServerOptions {
   size_t max_buffered_body_bytes = 4 * kMaxJsonBodyBytes;
   std::string tls_certificate_file;  // PEM. Empty for plain HTTP.
   std::string tls_key_file;
+  std::string tls_ca_file;       // If set, it must verify a certificate that replaces the first one.
   bool allow_plaintext = false;  // Permits plain HTTP on an address other than loopback.
-  // Called after each exchange, on its thread. `status` is 0 if there was no response.
-  std::function<void(const Request& request, int status, double duration_s)> on_exchange;
+  // Called after each exchange, on its thread.
+  std::function<void(const Request&, const ExchangeRecord&)> on_exchange;
 };
 
 class Server {
@@ -133,6 +151,8 @@ class Server {
 
   virtual int get_port() const = 0;
   virtual size_t get_connection_count() const = 0;
+  // The server reloads its TLS files when they change. This reports unusable ones, and a certificate near its expiry.
+  virtual std::vector<std::string> list_tls_alarms() const = 0;
 };
 
 }  // namespace fta::http

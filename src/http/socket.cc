@@ -70,14 +70,14 @@ Result<std::unique_ptr<Socket>> create_socket(const addrinfo& address, const std
   return std::make_unique<Socket>(descriptor, name);
 }
 
-// Returns the numeric host and port.
-std::pair<std::string, int> get_local_address(int descriptor) {
+// Returns the numeric host and port, or empty values after a reset. `get_name` is getsockname or getpeername.
+std::pair<std::string, int> get_address(int descriptor, decltype(&getsockname) get_name) {
   sockaddr_storage storage{};
   auto* address = reinterpret_cast<sockaddr*>(&storage);
   socklen_t size = sizeof storage;
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
-  FTA_CHECK(getsockname(descriptor, address, &size) == 0);
+  if (get_name(descriptor, address, &size) != 0) return {};
   FTA_CHECK(getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
                         NI_NUMERICHOST | NI_NUMERICSERV) == 0);
   return {host.data(), std::stoi(port.data())};
@@ -138,15 +138,20 @@ Result<std::unique_ptr<Socket>> Socket::accept() {
                                   "the client");
 }
 
-int Socket::get_local_port() const { return get_local_address(descriptor_).second; }
+int Socket::get_local_port() const { return get_address(descriptor_, getsockname).second; }
+
+const std::string& Socket::get_peer_address() {
+  if (!peer_address_.empty()) return peer_address_;
+  return peer_address_ = get_address(descriptor_, getpeername).first;
+}
 
 bool Socket::is_bound_to_loopback() const {
-  const std::string host = get_local_address(descriptor_).first;
+  const std::string host = get_address(descriptor_, getsockname).first;
   return host.starts_with("127.") || host == "::1";
 }
 
 Status Socket::start_tls(const TlsContext& context, const std::string& expected_host) {
-  tls_ = SSL_new(context.get());
+  tls_ = SSL_new(context->get_snapshot().get());
   FTA_CHECK(tls_ != nullptr && SSL_set_fd(tls_, descriptor_) == 1);
   const bool is_client = !expected_host.empty();
   if (is_client && !expect_tls_host(tls_, expected_host)) {

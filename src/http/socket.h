@@ -28,6 +28,7 @@ class Socket {
 
   Result<std::unique_ptr<Socket>> accept();
   int get_local_port() const;
+  const std::string& get_peer_address();  // Numeric, without the port.
   bool is_bound_to_loopback() const;
 
   // Performs the server's handshake if `expected_host` is empty, and otherwise the client's.
@@ -61,6 +62,7 @@ class Socket {
 
   int descriptor_;
   std::string peer_name_;
+  std::string peer_address_;
   SSL* tls_ = nullptr;
   double timeout_s_ = std::numeric_limits<double>::infinity();
   double deadline_s_ = std::numeric_limits<double>::infinity();

@@ -1,20 +1,54 @@
-// OpenSSL contexts. Internal to this module.
+// OpenSSL contexts, and the reload of their certificates.
 #pragma once
 
 #include <openssl/types.h>
 
+#include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 
 namespace fta::http {
 
-using TlsContext = std::shared_ptr<SSL_CTX>;
+// An OpenSSL context that follows changes of its files. A connection keeps the context with which it began.
+// Thread-safe.
+class ReloadingTlsContext {
+ public:
+  using Snapshot = std::shared_ptr<SSL_CTX>;
+  using Loader = std::function<Result<Snapshot>(bool is_reload)>;
 
-Result<TlsContext> create_server_tls_context(const std::string& certificate_file, const std::string& key_file);
-// An empty `ca_file` selects the system's authorities.
-Result<TlsContext> create_client_tls_context(const std::string& ca_file);
+  // `load` reads `paths`.
+  static Result<std::shared_ptr<ReloadingTlsContext>> create(std::vector<std::string> paths, Loader load);
+
+  // Returns the context for a new connection. The previous one stays in use while the files are unusable, as they are
+  // between the replacement of a certificate and that of its key.
+  Snapshot get_snapshot();
+  // Reports unusable files, and a certificate in use that expires soon.
+  std::vector<std::string> list_alarms();
+
+ private:
+  std::vector<std::string> paths_;
+  Loader load_;
+  std::mutex mutex_;
+  Snapshot snapshot_;
+  std::string file_stamp_;  // Of the files of snapshot_.
+  std::string reload_error_;
+  double next_check_time_s_ = 0;
+};
+
+using TlsContext = std::shared_ptr<ReloadingTlsContext>;
+
+// A running server takes a new certificate only if it is valid now and, unless `ca_path` is empty, trusted by that.
+Result<TlsContext> create_server_tls_context(const std::string& certificate_file, const std::string& key_file,
+                                             const std::string& ca_path = {});
+// Fails if a running server would refuse these files.
+Status check_server_tls_files(const std::string& certificate_file, const std::string& key_file,
+                              const std::string& ca_path);
+// `ca_path` is a PEM file or a directory of such files. If it is empty, the system's authorities apply.
+Result<TlsContext> create_client_tls_context(const std::string& ca_path);
 
 // Makes a client accept only a certificate for `host`, a name or an address. Returns false if `host` is invalid.
 bool expect_tls_host(SSL* tls, const std::string& host);

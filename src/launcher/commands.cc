@@ -7,6 +7,7 @@
 #include "catalog_member/supervisor.h"
 #include "common/json.h"
 #include "launcher/cluster.h"
+#include "launcher/credentials.h"
 #include "launcher/halt.h"
 #include "launcher/member_commands.h"
 
@@ -112,6 +113,10 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
                   [](Arguments& options) { return replace_disk(options.directory, options.node_name); }))
       ->add_option("NAME", arguments->node_name, "A library, buffer node or backup node of this machine")
       ->required();
+  add_directory_option(add_command("reload-certificates", "Make this machine's nodes use the current TLS files",
+                                   [](Arguments& options) { return reload_certificates(options.directory); }));
+  add_directory_option(add_command("renew-admin-token", "Replace the token that --dir uses, as after its revocation",
+                                   [](Arguments& options) { return renew_admin_token(options.directory); }));
   add_command("create-secrets", "Create the secrets that the machines of an inventory share",
               [](Arguments& options) { return auth::create_secrets(options.directory); })
       ->add_option("DIRECTORY", arguments->directory, "The inventory's secrets_directory")

@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <boost/algorithm/string.hpp>
 #include <sstream>
 
 #include "common/file.h"
@@ -90,29 +91,37 @@ Status read_toml(const toml::node& node, std::string_view name, Target& target) 
     for (const toml::node& element : *node.as_array()) FTA_TRY(read_toml(element, name, target.emplace_back()));
     return {};
   } else {
-    const auto assign = [&](const json::value& value) { return read_json(value, target); };
+    const auto assign = [&](const json::value& value) {
+      return read_json(name == "role" ? normalize_keyword(value) : value, target);
+    };
     return add_line(node, fmt::format("{}: ", name), convert_to_json(node).and_then(assign));
   }
 }
 
-template <class Target>
-Status read_toml_file(const std::filesystem::path& path, Target& target) {
+Result<toml::table> parse_toml_file(const std::filesystem::path& path) {
   const std::string text = FTA_TRY(read_file(path));
   try {
-    return read_toml(toml::parse(text, path.string()), "the file", target);
+    return toml::parse(text, path.string());
   } catch (const toml::parse_error& error) {
     return make_line_error(error.source(), error.description());
   }
 }
 
-// Names become parts of file names and PostgreSQL's slot names.
+template <class Target>
+Status read_toml_file(const std::filesystem::path& path, Target& target) {
+  return read_toml(FTA_TRY(parse_toml_file(path)), "the file", target);
+}
+
+// Names become parts of file names.
 Status check_name(std::string_view kind, const std::string& name) {
   if (!name.empty() && name.size() <= kMaxNameLength && std::isalnum(static_cast<unsigned char>(name[0])) != 0 &&
-      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == std::string::npos) {
+      boost::to_lower_copy(name).find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789._-") == std::string::npos) {
     return {};
   }
-  return make_error(ErrorCode::invalid_argument, "{} name \"{}\" must be 1 to {} of a-z, 0-9, '.' and '-'", kind, name,
-                    kMaxNameLength);
+  return make_error(
+      ErrorCode::invalid_argument,
+      "{} name \"{}\" must be 1 to {} of A-Z, a-z, 0-9, '.', '_' and '-', and start with a letter or digit", kind, name,
+      kMaxNameLength);
 }
 
 std::string get_value_or(const std::string& value, const std::string& fallback) {
@@ -121,7 +130,8 @@ std::string get_value_or(const std::string& value, const std::string& fallback) 
 
 Result<NodeConfig> make_node(const InventoryHost& host, const InventoryNode& entry, int default_port) {
   if (!entry.role) return make_error(ErrorCode::invalid_argument, "a node of host {} has no role", host.name);
-  NodeConfig node{.name = get_value_or(entry.name, host.name + "-" + get_name(*entry.role)),
+  // PostgreSQL allows only lower case in the name of a replication slot.
+  NodeConfig node{.name = boost::to_lower_copy(get_value_or(entry.name, host.name + "-" + get_name(*entry.role))),
                   .role = *entry.role,
                   .host = host.address,
                   .listen_address = get_value_or(host.listen_address, host.address),
@@ -200,7 +210,7 @@ Status add_implicit_backup_nodes(std::vector<InventoryHost> hosts, const std::st
     while (std::ranges::any_of(plan.config.nodes, has_port)) ++port;
     const std::string name = host.name.substr(0, kMaxNameLength - kSuffix.size()).append(kSuffix);
     plan.config.nodes.push_back(FTA_TRY(make_node(host, {Role::backup, name}, port)));
-    if (host.name == host_name) plan.node_names.push_back(name);
+    if (boost::iequals(host.name, host_name)) plan.node_names.push_back(plan.config.nodes.back().name);
   }
   return {};
 }
@@ -221,6 +231,13 @@ std::vector<Entry> find_shifted_entries(std::vector<Entry> previous, const std::
 
 Status apply_settings_file(Settings& settings, const std::filesystem::path& path) {
   return read_toml_file(path, settings);
+}
+
+Result<std::vector<std::string>> list_file_keys(const std::filesystem::path& path) {
+  const toml::table table = FTA_TRY(parse_toml_file(path));
+  std::vector<std::string> keys;
+  for (const auto& entry : table) keys.emplace_back(entry.first.str());
+  return keys;
 }
 
 Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::string& host_name) {
@@ -246,7 +263,7 @@ Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::st
     host.directory = base_directory / get_value_or(host.directory, inventory.directory);
     const size_t first_index = plan.config.nodes.size();
     FTA_TRY(add_host(host, plan));
-    if (host.name != host_name) continue;
+    if (!boost::iequals(host.name, host_name)) continue;
     plan.directory = host.directory;
     for (const NodeConfig& node : std::span(plan.config.nodes).subspan(first_index)) {
       plan.node_names.push_back(node.name);

@@ -8,6 +8,7 @@
 namespace fta::launcher {
 
 Status apply_settings_file(Settings& settings, const std::filesystem::path& path);
+Result<std::vector<std::string>> list_file_keys(const std::filesystem::path& path);
 
 struct HostPlan {
   std::filesystem::path directory;  // For cluster.json, the logs and, by default, the data.

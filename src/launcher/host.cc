@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <csignal>
 
 #include "auth/token_authority.h"
@@ -24,14 +25,13 @@ Result<std::string> find_sibling_program(const std::string& name) {
   return find_program(own_path.parent_path() / name);
 }
 
-// Keeps the token of an earlier start, so that clients can go on using it.
-Result<std::string> get_admin_token(const ClusterConfig& config, const Result<ClusterStatus>& previous) {
+}  // namespace
+
+Result<std::string> get_admin_token(const ClusterConfig& config, const std::string& previous_token) {
   const auto authority = FTA_TRY(auth::TokenAuthority::load(config));
-  if (previous && authority->verify_token(previous->admin_token)) return previous->admin_token;
+  if (authority->verify_token(previous_token)) return previous_token;
   return authority->create_token({.subject = "admin", .scopes = kAdminScopes, .lifetime_s = std::nullopt});
 }
-
-}  // namespace
 
 Result<Host> Host::open(const std::filesystem::path& directory) {
   Host host;
@@ -45,7 +45,7 @@ Result<Host> Host::open(const std::filesystem::path& directory) {
 Result<Host> Host::create(const std::filesystem::path& directory, const ClusterConfig& config,
                           const std::vector<std::string>& node_names) {
   const auto previous = read_cluster_status(directory);
-  ClusterStatus status{.admin_token = FTA_TRY(get_admin_token(config, previous)),
+  ClusterStatus status{.admin_token = FTA_TRY(get_admin_token(config, previous ? previous->admin_token : "")),
                        .tls_ca_file = config.settings.tls_ca_file};
   std::vector<std::string> local_library_names;
   for (const NodeConfig& node : config.nodes) {
@@ -82,7 +82,7 @@ Result<File> Host::lock(const std::filesystem::path& directory) {
 Result<NodeStatus*> Host::find_node(const std::string& name) {
   std::vector<std::string> names;
   for (NodeStatus& node : status_.nodes) {
-    if (node.name == name) return &node;
+    if (boost::iequals(node.name, name)) return &node;
     names.push_back(node.name);
   }
   return make_error(ErrorCode::not_found, "no node is named \"{}\"; the nodes are {}", name, fmt::join(names, ", "));

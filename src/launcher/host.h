@@ -8,6 +8,9 @@
 
 namespace fta::launcher {
 
+// Returns `previous_token` if its key is still accepted, so that clients can go on using it, or else a new token.
+Result<std::string> get_admin_token(const ClusterConfig& config, const std::string& previous_token = {});
+
 class Host {
  public:
   static constexpr const char* kConfigFile = "ftad.json";

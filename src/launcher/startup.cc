@@ -10,9 +10,12 @@
 #include "common/clock.h"
 #include "common/settings.h"
 #include "http/client.h"
+#include "http/tls_context.h"
 #include "launcher/config_files.h"
+#include "launcher/credentials.h"
 #include "launcher/host.h"
 #include "launcher/ports.h"
+#include "launcher/setting_changes.h"
 #include "launcher/topology.h"
 #include "node/context.h"
 
@@ -68,7 +71,7 @@ Result<HostPlan> plan_local_cluster(const UpOptions& options) {
   if (previous && previous->nodes.front().name != "catalog-0") {
     return make_error(ErrorCode::invalid_argument, "{} was started with --inventory", plan.directory.string());
   }
-  Settings settings = previous ? previous->settings : Settings();
+  Settings settings = previous ? FTA_TRY(get_remembered_settings(previous->settings, options)) : Settings();
   FTA_TRY(apply_overrides(settings, options));
   plan.config = FTA_TRY(make_local_topology(plan.directory, settings));
   if (previous) FTA_TRY(check_settings_change(previous->settings, plan.config.settings));
@@ -85,14 +88,24 @@ Status check_catalog_programs(const HostPlan& plan) {
   return {};
 }
 
+// A buffer node reads them only for its first third-party copy.
+Status check_copy_authorities(const HostPlan& plan) {
+  const std::string& path = plan.config.settings.third_party_copy_ca_file;
+  const bool has_buffer_node = std::ranges::any_of(plan.config.nodes, [&](const NodeConfig& node) {
+    return node.role == Role::buffer && std::ranges::count(plan.node_names, node.name) > 0;
+  });
+  if (has_buffer_node && !path.empty()) FTA_TRY(http::create_client_tls_context(path));
+  return {};
+}
+
 // Gives a local cluster its previous ports if they are free. Returns nullptr if running nodes hold the reservation.
 Result<std::unique_ptr<PortReservation>> assign_ports(HostPlan& plan) {
   auto previous = Host::open(plan.directory);
   int first_port = previous ? previous->get_config().nodes.front().port : 0;
   std::unique_ptr<PortReservation> ports;
   if (previous && previous->has_running_node()) {
-    if (list_settings(previous->get_config().settings) != list_settings(plan.config.settings)) {
-      return make_error(ErrorCode::invalid_argument, "the cluster runs with other settings; stop it first");
+    if (to_json<TopologySettings>(previous->get_config().settings) != to_json<TopologySettings>(plan.config.settings)) {
+      return make_error(ErrorCode::invalid_argument, "the cluster runs with other node counts; stop it first");
     }
   } else {
     if (previous) FTA_TRY(previous->kill_orphan_processes());
@@ -309,6 +322,11 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
   plan.config.cluster_id = secrets.cluster_id;
   plan.config.catalog_password = secrets.catalog_password;
   const auto ports = is_local ? FTA_TRY(assign_ports(plan)) : nullptr;
+  // The nodes that are down must start even while an edit waits for this machine's restart.
+  auto previous = Host::open(plan.directory);
+  const auto deferred_changes = previous ? FTA_TRY(defer_changes(*previous, plan.config)) : std::vector<std::string>();
+  const bool was_running = previous && previous->has_running_node();
+  if (!was_running) FTA_TRY(check_copy_authorities(plan));
 
   Host host = FTA_TRY(Host::create(plan.directory, plan.config, plan.node_names));
   Startup startup(host, std::move(secrets), ports ? ports->get_descriptors() : std::vector<int>());
@@ -317,12 +335,23 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
     if (options.waits_for_other_hosts && status.error().code == ErrorCode::timeout) {
       return make_error(ErrorCode::timeout, "{}\nThe nodes keep running.", status.error().message);
     }
-    const Status cleanup = host.stop_nodes(startup.get_started_nodes());
+    const Status cleanup = host.stop_nodes(startup.get_started_nodes()).and_then([&] {
+      return is_local ? restore_settings(plan.directory, previous ? previous->get_config().settings : Settings())
+                      : Status();
+    });
     if (!cleanup) status.error().message += "\nStopping the nodes failed too: " + cleanup.error().message;
     return tl::unexpected(status.error());
   }
   host.get_status() = FTA_TRY(get_cluster_status(plan.directory));
   FTA_TRY(host.save_status());
+  if (was_running) FTA_TRY(copy_member_certificates(*previous));
+  if (!deferred_changes.empty()) {
+    return make_error(ErrorCode::precondition_failed,
+                      "these changes are not applied, because this machine's nodes are running:\n  {}\n"
+                      "To apply them to this cluster directory, stop it first: fta cluster down --dir {}",
+                      fmt::join(deferred_changes, "\n  "), plan.directory.string());
+  }
+  if (is_local) FTA_TRY(save_config_file_keys(options));
   return host.get_status();
 }
 

@@ -4,12 +4,23 @@
 
 namespace fta::node {
 
+void record_principal(http::Exchange& exchange, const auth::Principal& principal) {
+  exchange.get_record().user = principal.subject;
+  exchange.get_record().token_id = principal.token_id;
+}
+
+Result<std::shared_ptr<const auth::Principal>> NodeContext::authenticate_request(http::Exchange& exchange) const {
+  auto principal = tokens.authenticate_bearer(exchange.get_request().headers.get("Authorization"));
+  if (principal) record_principal(exchange, **principal);
+  return principal;
+}
+
 void NodeContext::add_route(std::string method, std::string path, auth::Permission permission,
                             std::function<Status(http::Exchange&, const auth::Principal&)> handler) const {
   router.add_route(
       std::move(method), std::move(path),
       [*this, permission, handler = std::move(handler)](http::Exchange& exchange) -> Status {
-        const auto principal = FTA_TRY(authenticate_request(exchange.get_request()));
+        const auto principal = FTA_TRY(authenticate_request(exchange));
         FTA_TRY(principal->require_permission(permission));
         if (permission == auth::Permission::internal) {
           // A gateway with a slow client reads in rare bursts, and a timeout would release its replica

@@ -25,10 +25,8 @@ struct NodeContext {
 
   catalog::Catalog& get_catalog() const { return membership.get_catalog(); }
 
-  // Verifies the request's bearer token.
-  Result<std::shared_ptr<const auth::Principal>> authenticate_request(const http::Request& request) const {
-    return tokens.authenticate_bearer(request.headers.get("Authorization"));
-  }
+  // Verifies the request's bearer token, and records its user for the access log.
+  Result<std::shared_ptr<const auth::Principal>> authenticate_request(http::Exchange& exchange) const;
 
   // Adds a route (see Router::add_route) that requires `permission` on "/".
   void add_route(std::string method, std::string path, auth::Permission permission,
@@ -67,6 +65,9 @@ struct NodeContext {
     }
   }
 };
+
+// Names `principal` in the access log's line for `exchange`.
+void record_principal(http::Exchange& exchange, const auth::Principal& principal);
 
 // Returns the options with which a client trusts this cluster's certificates.
 http::ClientOptions make_client_options(const ClusterConfig& config, std::string bearer_token = {});

@@ -4,10 +4,14 @@
 #include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/text_serializer.h>
+#include <spdlog/spdlog.h>
 
 #include <cmath>
 #include <fstream>
 
+#include "catalog/retry.h"
+#include "common/clock.h"
+#include "common/file_stamp.h"
 #include "node/addressing.h"
 
 namespace fta::node {
@@ -17,7 +21,7 @@ namespace {
 constexpr std::array kMeasuredMethods = {"GET", "HEAD", "PUT", "POST", "DELETE", "PROPFIND", "MKCOL", "MOVE", "COPY"};
 
 // Returns a ServerOptions::on_exchange callback.
-auto create_request_observer(prometheus::Registry& registry) {
+auto create_request_observer(prometheus::Registry& registry, AccessLog& access_log) {
   auto& counts = prometheus::BuildCounter()
                      .Name("fta_http_requests_total")
                      .Help("HTTP requests served, by method and status")
@@ -26,11 +30,12 @@ auto create_request_observer(prometheus::Registry& registry) {
                         .Name("fta_http_request_duration_seconds")
                         .Help("Time from the first byte of a request to the last byte of its response")
                         .Register(registry);
-  return [&counts, &durations](const http::Request& request, int status, double duration_s) {
+  return [&counts, &durations, &access_log](const http::Request& request, const http::ExchangeRecord& record) {
     static const prometheus::Histogram::BucketBoundaries buckets_s = {0.001, 0.005, 0.025, 0.1, 0.5, 2.5, 10, 60, 300};
     const std::string method = std::ranges::count(kMeasuredMethods, request.method) > 0 ? request.method : "other";
-    counts.Add({{"method", method}, {"status", std::to_string(status)}}).Increment();
-    durations.Add({{"method", method}}, buckets_s).Observe(duration_s);
+    counts.Add({{"method", method}, {"status", std::to_string(record.status)}}).Increment();
+    durations.Add({{"method", method}}, buckets_s).Observe(record.duration_s);
+    access_log.add_exchange(request, record);
   };
 }
 
@@ -65,16 +70,25 @@ void add_monitoring_routes(const NodeContext& context) {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig& node_config) {
+Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig& node_config,
+                                         const std::filesystem::path& log_directory) {
   std::unique_ptr<Node> node(new Node());
   node->node_config_ = node_config;
   node->config_ = std::move(config);
   node->tokens_ = FTA_TRY(auth::TokenAuthority::load(node->config_));
-  // The token has no expiry, so that a clock jump cannot separate the nodes.
-  std::string token =
-      FTA_TRY(node->tokens_->create_token({format_node_subject(node_config.name), "fta.internal", std::nullopt}));
-  node->client_ = http::Client(make_client_options(node->config_, std::move(token)));
+  node->client_ = http::Client(make_client_options(node->config_));
+  FTA_TRY(node->credentials_.emplace(node_config.name, *node->tokens_, node->client_).refresh_keys());
   node->membership_ = FTA_TRY(catalog::Membership::join(node->config_, node->node_config_));
+  const auto refresh_revocations = [&self = *node] {
+    return self.credentials_->refresh_revocations(*self.membership_);
+  };
+  FTA_TRY(catalog::retry_while_unavailable(refresh_revocations));
+  const Settings& settings = node->config_.settings;
+  node->revocation_follower_ = run_periodically(settings.heartbeat_interval_s, [=](const std::stop_token&) {
+    const Status status = refresh_revocations();
+    if (!status) spdlog::warn("loading the revocations will be repeated: {}", status.error().message);
+  });
+  node->access_log_.emplace(log_directory / "access" / (node_config.name + ".jsonl"), settings.access_log_max_bytes);
   node->context_.emplace(NodeContext{node->config_, node->node_config_, *node->membership_, node->router_,
                                      node->client_, *node->tokens_, node->metrics_});
   add_monitoring_routes(node->get_context());
@@ -94,9 +108,23 @@ Result<std::unique_ptr<http::Server>> Node::start_server() {
                               .io_timeout_s = settings.idle_timeout_s,
                               .tls_certificate_file = settings.tls_certificate_file,
                               .tls_key_file = settings.tls_key_file,
+                              .tls_ca_file = settings.tls_ca_file,
                               .allow_plaintext = settings.allow_plaintext,
-                              .on_exchange = create_request_observer(metrics_)},
+                              .on_exchange = create_request_observer(metrics_, *access_log_)},
                              handle_request);
+}
+
+void Node::watch_files(const http::Server& server) {
+  for (std::vector<std::string> previous_alarms;; sleep_for(kCredentialReloadIntervalS)) {
+    std::vector<std::string> alarms = server.list_tls_alarms();
+    if (const Status status = credentials_->refresh_keys(); !status) {
+      alarms.push_back("the previous signing keys stay in use: " + status.error().message);
+    }
+    if (const auto alarm = access_log_->get_alarm()) alarms.push_back(*alarm);
+    if (alarms == previous_alarms) continue;
+    for (const std::string& alarm : alarms) spdlog::warn("{}", alarm);
+    membership_->set_process_alarms(previous_alarms = alarms);
+  }
 }
 
 }  // namespace fta::node

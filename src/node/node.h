@@ -1,19 +1,25 @@
 // The part of an ftad process that is the same for every role.
 #pragma once
 
+#include "node/access_log.h"
 #include "node/context.h"
+#include "node/credentials.h"
 
 namespace fta::node {
 
 class Node {
  public:
   // Joins the cluster and adds the routes /healthz and /metrics.
-  static Result<std::unique_ptr<Node>> join(ClusterConfig config, const NodeConfig& node_config);
+  static Result<std::unique_ptr<Node>> join(ClusterConfig config, const NodeConfig& node_config,
+                                            const std::filesystem::path& log_directory);
 
   NodeContext& get_context() { return *context_; }
 
   // Starts to listen. Destroy the server before the roles whose handlers it calls.
   Result<std::unique_ptr<http::Server>> start_server();
+
+  // Follows changes of the key file and of the TLS files, and reports their alarms and the access log's.
+  [[noreturn]] void watch_files(const http::Server& server);
 
  private:
   Node() = default;
@@ -26,6 +32,9 @@ class Node {
   http::Client client_;
   http::Router router_;
   std::optional<NodeContext> context_;
+  std::optional<AccessLog> access_log_;
+  std::optional<Credentials> credentials_;
+  std::jthread revocation_follower_;
 };
 
 }  // namespace fta::node

@@ -1,5 +1,6 @@
 """Runs a real local cluster for a system test, and talks to it as a user or an operator would."""
 
+import contextlib
 import json
 import os
 import pathlib
@@ -179,6 +180,18 @@ class Cluster:
 
     def read_log(self, name):
         return pathlib.Path(self.get_node(name)["log_path"]).read_text(errors="replace")
+
+    def read_access_log(self):
+        """Returns the complete lines of all nodes."""
+        lines = []
+        for path in self.directory.glob("logs/access/*.jsonl"):
+            with contextlib.suppress(FileNotFoundError):  # It has just been rotated.
+                lines += map(json.loads, path.read_bytes().split(b"\n")[:-1])
+        return lines
+
+    def list_alarm_sources(self, text):
+        return {alarm["source"] for alarm in self.run_fta_json("status", check=False)["alarms"]
+                if text in alarm["message"]}
 
     def wait_for_leader(self, role, excluded_name=None):
         """Returns the name of the catalog primary or of the scheduler leader."""

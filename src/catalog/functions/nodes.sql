@@ -118,6 +118,7 @@ BEGIN
                                  ELSE ARRAY(SELECT node_id FROM node_versions WHERE list_version > after_version) END;
   RETURN jsonb_build_object(
     'list_version', last_version, 'halt_reason', (SELECT halt_reason FROM cluster),
+    'revocations_version', (SELECT revocations_version FROM cluster),
     'term', (SELECT term FROM leader), 'leader_incarnation', (SELECT incarnation FROM leader),
     'rows', ARRAY(
       SELECT jsonb_build_object(

@@ -1,0 +1,22 @@
+// An operator's order to refuse tokens that are otherwise valid.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/fields.h"
+
+namespace fta::auth {
+
+BOOST_DEFINE_ENUM_CLASS(RevocationKind, token, subject)
+
+struct Revocation {
+  RevocationKind kind = RevocationKind::token;
+  std::string name;         // Principal::token_id or Principal::subject.
+  bool is_blocked = false;  // It also covers the tokens that the subject obtains after revoked_at_s.
+  double revoked_at_s = 0;
+  std::string revoked_by;
+  FTA_FIELDS(Revocation, kind, name, is_blocked, revoked_at_s, revoked_by)
+};
+
+}  // namespace fta::auth

@@ -1,0 +1,32 @@
+// The list of revoked tokens. Each node has a copy, and HeartbeatAnswer::revocations_version tells it when to reload.
+#pragma once
+
+#include "auth/revocation.h"
+#include "catalog/namespace_operations.h"
+
+namespace fta::catalog {
+
+// A repeat for a subject also covers the tokens issued in between. It does not lift a block.
+struct RevokeTokens {
+  FTA_OPERATION(revoke_tokens, single, auth::Revocation)
+  RequestIdentity identity;
+  auth::RevocationKind kind = auth::RevocationKind::token;
+  std::string name;
+  bool is_blocked = false;
+  FTA_FIELDS(RevokeTokens, identity, kind, name, is_blocked)
+};
+
+// The count is 0 if there is no such revocation.
+struct RemoveRevocation {
+  FTA_OPERATION(remove_revocation, single, ItemCount)
+  auth::RevocationKind kind = auth::RevocationKind::token;
+  std::string name;
+  FTA_FIELDS(RemoveRevocation, kind, name)
+};
+
+struct ListRevocations {
+  FTA_OPERATION(list_revocations, paced, std::vector<auth::Revocation>)
+  FTA_FIELDS(ListRevocations)
+};
+
+}  // namespace fta::catalog

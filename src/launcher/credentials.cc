@@ -1,0 +1,90 @@
+#include "launcher/credentials.h"
+
+#include "auth/signing_keys.h"
+#include "catalog_member/member_certificates.h"
+#include "common/clock.h"
+#include "common/file_stamp.h"
+#include "http/tls_context.h"
+
+namespace fta::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+using Keys = std::vector<auth::SigningKey>;
+
+void wait_for_reload() { sleep_for(2 * kCredentialReloadIntervalS); }
+
+Status change_keys(const fs::path& directory, const std::function<Status(Keys&)>& change) {
+  const std::string secrets_directory = FTA_TRY(read_cluster_config(directory)).secrets_directory;
+  const File lock = FTA_TRY(Host::lock(secrets_directory));
+  Keys keys = FTA_TRY(auth::read_signing_keys(secrets_directory));
+  FTA_TRY(change(keys));
+  FTA_TRY(auth::write_signing_keys(secrets_directory, keys));
+  wait_for_reload();
+  return {};
+}
+
+Result<Keys::iterator> find_key(Keys& keys, const std::string& key_id) {
+  if (const auto key = std::ranges::find(keys, key_id, &auth::SigningKey::id); key != keys.end()) return key;
+  return make_error(ErrorCode::not_found, "this machine has no signing key {:?}; see `fta key ls`", key_id);
+}
+
+}  // namespace
+
+Status copy_member_certificates(Host& host) {
+  const Settings& settings = host.get_config().settings;
+  if (settings.tls_certificate_file.empty()) return {};
+  FTA_TRY(http::check_server_tls_files(settings.tls_certificate_file, settings.tls_key_file, settings.tls_ca_file));
+  for (const NodeStatus& node : host.get_status().nodes) {
+    if (node.role != Role::catalog || node.pid == 0) continue;
+    FTA_TRY(catalog_member::update_tls_copies(node.data_directory, settings));
+  }
+  return {};
+}
+
+Status reload_certificates(const fs::path& directory) {
+  const File lock = FTA_TRY(Host::lock(directory));
+  Host host = FTA_TRY(Host::open(directory));
+  if (host.get_config().settings.tls_certificate_file.empty()) {
+    return make_error(ErrorCode::invalid_argument, "the cluster has no tls_certificate_file");
+  }
+  return copy_member_certificates(host).map(wait_for_reload);
+}
+
+Status renew_admin_token(const fs::path& directory) {
+  const File lock = FTA_TRY(Host::lock(directory));
+  Host host = FTA_TRY(Host::open(directory));
+  host.get_status().admin_token = FTA_TRY(get_admin_token(host.get_config()));
+  return host.save_status();
+}
+
+Result<std::string> add_signing_key(const fs::path& directory) {
+  const auth::SigningKey key = FTA_TRY(auth::parse_signing_key(auth::generate_private_key()));
+  FTA_TRY(change_keys(directory, [&](Keys& keys) {
+    keys.push_back(key);
+    return Status();
+  }));
+  return key.id;
+}
+
+Status activate_signing_key(const fs::path& directory, const std::string& key_id) {
+  const auto activate = [&](Keys& keys) -> Status {
+    std::iter_swap(keys.begin(), FTA_TRY(find_key(keys, key_id)));
+    return {};
+  };
+  FTA_TRY(change_keys(directory, activate));
+  return renew_admin_token(directory);
+}
+
+Status retire_signing_key(const fs::path& directory, const std::string& key_id) {
+  return change_keys(directory, [&](Keys& keys) -> Status {
+    const auto key = FTA_TRY(find_key(keys, key_id));
+    if (key == keys.begin()) {
+      return make_error(ErrorCode::precondition_failed, "key {} is active; activate another one first", key_id);
+    }
+    keys.erase(key);
+    return {};
+  });
+}
+
+}  // namespace fta::launcher
