@@ -27,9 +27,22 @@ Result<JsonWebKeySet> read_key_set(const IssuerConfig& config) {
   return http::parse_json_response<JsonWebKeySet>(FTA_TRY(stream->read_response(kMaxKeySetBytes)));
 }
 
+// Accepts what editors and people add to JSON: a byte order mark, comments and trailing commas.
+Result<json::value> parse_edited_json(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  json::stream_parser parser({}, {.allow_comments = true, .allow_trailing_commas = true});
+  json::error_code error;
+  const size_t parsed_bytes = parser.write(std::string(text) + "\n", error);
+  if (!error) parser.finish(error);
+  if (!error) return parser.release();
+  return make_error(ErrorCode::invalid_argument, "malformed JSON in line {}: {}",
+                    1 + std::ranges::count(text.substr(0, parsed_bytes), '\n'), error.message());
+}
+
 Result<std::vector<IssuerConfig>> parse_issuer_configs(std::string_view text) {
   std::vector<IssuerConfig> configs;
-  for (const json::value& element : FTA_TRY(parse_json<std::vector<json::value>>(text))) {
+  for (const json::value& element : FTA_TRY(parse_edited_json(text).and_then(from_json<std::vector<json::value>>))) {
     IssuerConfig& config = configs.emplace_back(FTA_TRY(from_strict_json<IssuerConfig>(element)));
     if (config.issuer.empty() || !is_printable_text(config.issuer) || config.issuer.find('#') != std::string::npos ||
         config.audiences.empty() || config.jwks.empty() || config.jwks.starts_with("http://")) {

@@ -266,6 +266,18 @@ TEST_F(TokenTest, RejectsAnUnknownMemberInTheIssuersFile) {
   EXPECT_NE(loaded.error().message.find("unknown member \"base_path\""), std::string::npos);
 }
 
+TEST_F(TokenTest, IssuersFileCanHaveCommentsAndAnErrorNamesItsLine) {
+  const std::string text =
+      "\xEF\xBB\xBF// IAM\r\n"
+      R"([{"issuer": "a", "audiences": ["b",], "jwks": "keys.json"},)";
+  ASSERT_TRUE(replace_file(get_path("issuers.json"), text + "] // End"));
+  EXPECT_TRUE(TokenAuthority::load(config));
+  ASSERT_TRUE(replace_file(get_path("issuers.json"), text + "\n{'issuer'}\n]"));
+  const auto loaded = TokenAuthority::load(config);
+  ASSERT_FALSE(loaded);
+  EXPECT_THAT(loaded.error().message, HasSubstr("line 3"));
+}
+
 TEST_F(TokenTest, UrlSignatureIsBoundToMethodFileAndExpiry) {
   const Principal user{"a.b \"c\""};
   const std::string signature = authority->sign_url(user, "GET", "/7", 60);
