@@ -12,7 +12,9 @@ struct MaintenanceStep {
   Term term;
   int limit = 0;
   double min_lag_s = 0;  // purge_deleted does nothing until the next delete is this old.
-  FTA_FIELDS(MaintenanceStep, term, limit, min_lag_s)
+  // Restricts purge_deleted to deleted directories if true, and to files if false.
+  std::optional<bool> walks_directories;
+  FTA_FIELDS(MaintenanceStep, term, limit, min_lag_s, walks_directories)
 };
 
 // purge_deleted            drops the jobs, pins, replicas and segments of deleted files, and walks deleted directories

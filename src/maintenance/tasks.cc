@@ -23,11 +23,14 @@ struct Task {
   int limit;                      // Items per transaction; bounds how long it holds row locks.
   std::optional<WakeUp> wake_up;  // Empty for tasks that a time makes due, and for those that are not urgent.
   double min_lag_s = 0;
+  std::optional<bool> walks_directories;
 };
 
-// A second purge thread slows the requests of clients, so it helps only once the first has fallen behind.
+// The purge is a pipeline: one thread walks deleted directories while another destroys the files. A third slows the
+// requests of clients, so it helps only once those have fallen behind.
 constexpr Task kTasks[] = {
-    {MaintenanceFunction::purge_deleted, 0.1, 1000, WakeUp::purge},
+    {MaintenanceFunction::purge_deleted, 0.1, 1000, WakeUp::purge, 0, /*walks_directories=*/true},
+    {MaintenanceFunction::purge_deleted, 0.1, 1000, WakeUp::purge, 0, /*walks_directories=*/false},
     {MaintenanceFunction::purge_deleted, 1, 1000, WakeUp::purge, 180},
     {MaintenanceFunction::sweep_repairs, 0.2, 200, WakeUp::repairs},
     {MaintenanceFunction::sweep_repacks, 0.2, 200, WakeUp::repacks},
@@ -49,7 +52,7 @@ Result<catalog::ItemCount> run_step(catalog::Catalog& catalog, const Task& task,
   if (task.function == MaintenanceFunction::reclaim_tapes) FTA_FAULT_POINT("relabel.before_reclaim");
   const auto progress = FTA_TRY(from_json<catalog::ItemCount>(
       FTA_TRY(catalog.call_function(get_name(task.function), catalog::Lane::bulk,
-                                    format_json(catalog::MaintenanceStep{term, task.limit, task.min_lag_s})))));
+                                    format_json(catalog::MaintenanceStep{term, task.limit, task.min_lag_s, task.walks_directories})))));
   if (progress.item_count == 0) return progress;
   if (task.function == MaintenanceFunction::purge_deleted) FTA_FAULT_POINT("delete.after_purge");
   if (task.function == MaintenanceFunction::sweep_repacks) FTA_FAULT_POINT("repack.after_sweep");

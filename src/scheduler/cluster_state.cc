@@ -30,6 +30,14 @@ Tuning adapt_tuning(SchedulingPolicy policy, Tuning tuning) {
   return tuning;
 }
 
+void set_membership(std::set<TapeId>& tape_ids, TapeId tape_id, bool is_member) {
+  if (is_member) {
+    tape_ids.insert(tape_id);
+  } else {
+    tape_ids.erase(tape_id);
+  }
+}
+
 }  // namespace
 
 DriveModel::DriveModel(const TapeSettings& tape_settings)
@@ -91,6 +99,8 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
   if (view.is_snapshot) {
     held_tapes_.clear();
     tapes.clear();
+    repacking_tape_ids.clear();
+    restricted_tape_ids.clear();
     pools.clear();
     recall_queues.clear();
     pinned_bytes.clear();
@@ -165,6 +175,8 @@ void ClusterState::apply_tape(const catalog::TapeInfo& info, double rate_weight)
     pool.write_times.nominal_s += model.get_transfer_s(info.end_position - tape.end_position);
   }
   static_cast<catalog::TapeInfo&>(tape) = info;
+  set_membership(repacking_tape_ids, tape.tape_id, tape.is_repacking);
+  set_membership(restricted_tape_ids, tape.tape_id, tape.is_disabled || tape.retry_at_s);
 }
 
 void ClusterState::apply_queue(const QueueSummary& queue, double rate_weight) {

@@ -111,6 +111,9 @@ class ClusterState {
   double user_drive_count = 0;  // The average number of drives that ingest and users' recalls hold.
   std::vector<DriveInfo> drives;
   std::unordered_map<TapeId, TapeState> tapes;
+  // Indexes of `tapes`, so that a tick need not visit every recall queue to find these few.
+  std::set<TapeId> repacking_tape_ids;
+  std::set<TapeId> restricted_tape_ids;  // Disabled, or with a retry time.
   std::map<PoolId, PoolState> pools;
   std::map<LibraryId, LibraryState> libraries;
   // The usable drives, plus those that failed recently: an outage counts as permanent only as it lasts.

@@ -29,6 +29,8 @@ double get_unload_cost_s(const ClusterState& state, const DriveInfo& drive) {
          model.cycle_s * (is_needed_again ? 1 + recency : recency / 4);
 }
 
+using RankedDemand = std::pair<double, const Demand*>;
+
 class DriveAssigner {
  public:
   explicit DriveAssigner(const ClusterState& state) : state_(state) {
@@ -47,7 +49,9 @@ class DriveAssigner {
   }
 
   Assignment assign_drives(const std::vector<Demand>& demands) && {
-    for (const Demand& demand : rank_new_demands(demands)) {
+    assignment_.unserved_demands.reserve(demands.size());
+    for (const RankedDemand& ranked : rank_new_demands(demands)) {
+      const Demand& demand = *ranked.second;
       if (demand.tape != nullptr && served_tapes_.contains(demand.tape)) continue;
       if (demand.kind == MountKind::read && !can_start_read(demand)) continue;
       if (demand.kind == MountKind::write) {
@@ -56,20 +60,24 @@ class DriveAssigner {
         assignment_.unserved_demands.push_back(demand);
       }
     }
-    std::ranges::stable_sort(assignment_.unserved_demands, std::greater{}, &Demand::priority);
+    // Rank and priority differ only for loaded tapes, whose demands are usually served.
+    if (!std::ranges::is_sorted(assignment_.unserved_demands, std::greater{}, &Demand::priority)) {
+      std::ranges::stable_sort(assignment_.unserved_demands, std::greater{}, &Demand::priority);
+    }
     return std::move(assignment_);
   }
 
  private:
   // Work on a loaded tape saves a whole cycle, so it is preferred. If short, only guaranteed work precedes it.
-  std::vector<Demand> rank_new_demands(const std::vector<Demand>& demands) {
+  std::vector<RankedDemand> rank_new_demands(const std::vector<Demand>& demands) {
     std::map<PoolId, int> loaded_write_tape_counts;
     for (const DriveInfo& drive : state_.drives) {
       const TapeState* tape = drive.mount ? nullptr : state_.find_tape(drive.loaded_tape_id);
       if (tape != nullptr && tape->is_loaded_and_idle() && tape->is_appendable())
         ++loaded_write_tape_counts[tape->pool_id];
     }
-    std::vector<std::pair<double, const Demand*>> ranks;
+    std::vector<RankedDemand> ranks;
+    ranks.reserve(demands.size());
     for (const Demand& demand : demands) {
       if (demand.is_running) {
         record_mount(demand, *demand.tape);
@@ -83,10 +91,7 @@ class DriveAssigner {
       ranks.emplace_back(std::max(is_first ? kGuaranteedPriority / 2 : 0, factor * demand.priority), &demand);
     }
     std::ranges::stable_sort(ranks, std::greater{}, [](const auto& rank) { return rank.first; });
-    std::vector<Demand> ranked_demands;
-    ranked_demands.reserve(ranks.size());
-    for (const auto& [rank, demand] : ranks) ranked_demands.push_back(*demand);
-    return ranked_demands;
+    return ranks;
   }
 
   bool can_start_read(const Demand& demand) const {

@@ -94,9 +94,27 @@ void expedite_tapes(const ClusterState& state, const std::vector<Demand>& demand
 
 std::vector<TapeId> select_unblocked_tapes(const ClusterState& state, const std::vector<std::string>& blocked_users) {
   std::vector<TapeId> tape_ids;
-  for (const auto& [tape_id, queues] : state.recall_queues) {
+  for (const TapeId tape_id : state.repacking_tape_ids) {
     const TapeState* tape = state.find_tape(tape_id);
     if (tape != nullptr && should_unblock_tape(state, blocked_users, *tape)) tape_ids.push_back(tape_id);
+  }
+  return tape_ids;
+}
+
+std::vector<TapeId> list_unmountable_recall_tapes(const ClusterState& state) {
+  std::vector<TapeId> tape_ids;
+  const auto add_if_unmountable = [&](TapeId tape_id) {
+    const TapeState* tape = state.find_tape(tape_id);
+    if (tape == nullptr || state.is_mountable(*tape) || !state.recall_queues.contains(tape_id)) return;
+    tape_ids.push_back(tape_id);
+  };
+  const auto has_unusable_library = [&](const auto& pool) {
+    return std::ranges::any_of(pool.second.library_ids, [&](LibraryId id) { return state.count_usable_drives(id) == 0; });
+  };
+  if (std::ranges::any_of(state.pools, has_unusable_library)) {
+    for (const auto& [tape_id, queues] : state.recall_queues) add_if_unmountable(tape_id);
+  } else {
+    std::ranges::for_each(state.restricted_tape_ids, add_if_unmountable);
   }
   return tape_ids;
 }
@@ -136,6 +154,7 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
 
   const bool is_adaptive = state.settings.scheduling_policy == SchedulingPolicy::adaptive;
   std::vector<Demand> demands;
+  demands.reserve(state.recall_queues.size() + state.drives.size());
   if (is_adaptive) {
     add_read_demands(state, plan_, *decisions.blocked_users, fair_share_, demands);
     add_write_demands(state, plan_, fair_share_, demands);
@@ -199,9 +218,7 @@ bool Policy::try_reroute(const ClusterState& state, TapeId tape_id, double inter
 void Policy::reroute_unmountable_recalls(const ClusterState& state, catalog::ApplyDecisions& decisions) {
   // Least recently ordered first: the jobs of a tape may have no other usable copy, and then stay queued on it.
   std::vector<std::pair<double, TapeId>> unmountable_tapes;
-  for (const auto& [tape_id, queues] : state.recall_queues) {
-    const TapeState* tape = state.find_tape(tape_id);
-    if (tape == nullptr || state.is_mountable(*tape)) continue;
+  for (const TapeId tape_id : list_unmountable_recall_tapes(state)) {
     const auto ordered = rerouted_at_s_.find(tape_id);
     unmountable_tapes.emplace_back(
         ordered == rerouted_at_s_.end() ? std::numeric_limits<double>::lowest() : -state.get_age_s(ordered->second),

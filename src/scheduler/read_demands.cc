@@ -126,6 +126,7 @@ std::vector<std::string> select_blocked_users(const ClusterState& state) {
 
 std::vector<Demand> list_read_demands(const ClusterState& state, const std::vector<std::string>& blocked_users) {
   std::vector<Demand> demands;
+  demands.reserve(state.recall_queues.size());
   for (const auto& [tape_id, queues] : state.recall_queues) {
     const TapeState* tape = state.find_tape(tape_id);
     if (tape == nullptr || !state.is_mountable(*tape)) continue;
@@ -155,7 +156,8 @@ void add_read_demands(const ClusterState& state, const ReclaimPlan& plan, const 
   std::map<std::string_view, std::vector<Demand>> user_demands;
   std::vector<Demand> repack_demands;
   for (Demand& demand : list_read_demands(state, blocked_users)) {
-    demand.bulk_fraction = get_bulk_fraction(state, *demand.queue, backlogs[demand.queue->user]);
+    const UserBacklog& backlog = backlogs[demand.queue->user];
+    demand.bulk_fraction = get_bulk_fraction(state, *demand.queue, backlog);
     demand.priority =
         get_read_priority(state, demand, std::lerp(interactive_wait_s, bulk_wait_s, demand.bulk_fraction));
     if (demand.queue->is_migration() && !demand.tape->is_repacking) {
@@ -167,7 +169,9 @@ void add_read_demands(const ClusterState& state, const ReclaimPlan& plan, const 
           std::min(demand.priority / 4, is_paced(*demand.tape) ? kMaxEarlyRepackPriority : kMaxRepairPriority));
       repack_demands.push_back(demand);
     } else {
-      user_demands[demand.queue->user].push_back(demand);
+      std::vector<Demand>& own_demands = user_demands[demand.queue->user];
+      own_demands.reserve(backlog.tape_count);
+      own_demands.push_back(demand);
     }
   }
 

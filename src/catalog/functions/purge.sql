@@ -48,6 +48,23 @@ BEGIN
   RETURN greatest(get_time() - (SELECT deleted_at_s FROM due_purges ORDER BY purge_id LIMIT 1), 0);
 END $$;
 
+-- Removes and returns the oldest unlocked task: a directory, a list of files, or either if is_directory is null.
+CREATE FUNCTION take_purge_task(is_directory boolean) RETURNS purge_queue LANGUAGE plpgsql SET enable_sort = off AS $$
+DECLARE
+  id bigint;
+  task purge_queue;
+BEGIN
+  IF is_directory IS NULL THEN
+    SELECT purge_id INTO id FROM due_purges ORDER BY purge_id LIMIT 1 FOR UPDATE SKIP LOCKED;
+  ELSE
+    -- With `+ 0` and without sorts, only the index by stage provides this order.
+    SELECT purge_id INTO id FROM due_purges WHERE (directory_id IS NOT NULL) = is_directory
+    ORDER BY purge_id + 0 LIMIT 1 FOR UPDATE SKIP LOCKED;
+  END IF;
+  DELETE FROM purge_queue WHERE purge_id = id RETURNING * INTO task;
+  RETURN task;
+END $$;
+
 CREATE FUNCTION purge_deleted(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit int := request->>'limit';
@@ -61,10 +78,8 @@ BEGIN
   -- The long lists of delete_files go first, for up to a minute.
   IF get_purge_lag() < 60 AND NOT try_exclude_long_deletes() THEN RETURN make_item_count(0); END IF;
   WHILE item_count < row_limit LOOP
-    DELETE FROM purge_queue
-    WHERE purge_id = (SELECT purge_id FROM due_purges ORDER BY purge_id LIMIT 1 FOR UPDATE SKIP LOCKED)
-    RETURNING * INTO task;
-    EXIT WHEN NOT FOUND;
+    task := take_purge_task((request->>'walks_directories')::boolean);
+    EXIT WHEN task.purge_id IS NULL;
     IF task.directory_id IS NOT NULL THEN
       item_count := item_count + 1 + purge_directory(task, 4 * row_limit);
     ELSE
