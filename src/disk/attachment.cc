@@ -15,7 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr double kAdmissionIntervalS = 0.5;
-constexpr double kMonitorIntervalS = 0.5;  // Until the restart, the working directory keeps all I/O on the old disk.
+constexpr double kMonitorIntervalS = 0.1;
 
 // Returns the open identity file, whose inode number therefore cannot be reused.
 Result<File> enter_disk(const Disk& disk, catalog::Catalog& catalog) {
