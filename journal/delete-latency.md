@@ -119,3 +119,22 @@ shared cores: the PUT p99 during the requests is 95 to 125 ms, against 215 to 24
 - **A primary with four cores** has a GET p99 of 1.8 to 2.1 times the quiet value until the purge ends.
 - **The postponed repack** runs after the purge, and the p99 is then 99 and 70 ms. That window also held the last 3 s of an
   index rebuild. Files of 100 bytes are the worst case: the same drives move a few real files a second.
+
+## The purge as a pipeline
+
+The second record of each name made the purge of a directory 1.4 times as slow as on 0d23ab8. One thread now walks the
+directories while another destroys the files. That shortens the elapsed time, and saves no CPU time. Two threads for the
+files were not tried again, because they would also run after a listed delete, whose latency is already over its target.
+
+`fta-bench control-plane --set catalog_members=1 --files 2000000 --tapes 2000 delete-directory delete-list` on one 8-core VM,
+one run a row, in this order. Scaled down: each delete takes a million files. The pipelined build also records the deleted files.
+
+| Build | Directory purged, s | PUT p99 meanwhile; quiet, ms | List acknowledged; purged, s | PUT p99 until purged; just before the list, ms |
+|---|---|---|---|---|
+| 7c99c7a, one thread | 33.0 | 16; 17 | 7.5; 29.1 | 28; 15 |
+| 0d23ab8 | 23.5 | 64; 20 | 8.4; 27.2 | 202; 198 |
+| Pipelined | 23.7 | 19; 11 | 7.9; 30.8 | 37; 44 |
+| 0d23ab8 | 21.6 | 59; 12 | 7.6; 27.2 | 132; 123 |
+
+The listed delete is unchanged, and its 37 ms misses twice the quiet 11 ms. The p99 was 44 ms before the list began, so the
+work that follows the directory's purge is a suspect. It was not traced.

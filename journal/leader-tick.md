@@ -59,3 +59,20 @@ It is the 3 s lease, up to 0.15 s until the next list of the nodes, and the firs
 0.66 to 1.21 s from learning of the term to the end of that tick, mostly the snapshot, and one further list of the nodes before
 it. Now the first tick takes 0.33 to 0.40 s and starts as soon as the term is acquired. In alternating runs on one machine,
 takeover fell from 5.2, 4.0 and 4.7 s to 3.8, 3.7 and 3.4 s.
+
+## The policy's share on saturated cores
+
+7c99c7a with 5 million recalls queued, one member, on one 8-core VM that recalled 6,330 files a second. One run:
+
+| Step | p50, ms | p99, ms |
+|---|---|---|
+| View | 6.4 | 27 |
+| Decide | 10.0 | 35 |
+| The whole decision (target: p99 of 25) | 17.2 | 53 |
+
+The guess that the view dominates was wrong. The policy visited every recall queue four times a tick, and copied and sorted
+their demands three times. Two of the visits now use small indexes of the tapes, and one copy and usually one sort are gone.
+The simulator's report for `lab_day.py --load 5.5 --duration-s 300 --seed 101`, with `delete_grace_fraction=0`, is unchanged.
+**The gain with 5 million recalls has not been measured.** The view alone exceeds the target, so this cannot suffice.
+
+Not built: demands for only each claimant's first queues, and folding the progress of running mounts outside the tick.

@@ -65,3 +65,21 @@ stops while none arrives. Stopping it during an overload too would keep a dead n
 The first trials had PUTs but no recalls. The standby took over in 2.6 s, yet the first new mount came only after 11.7 and
 12.1 s, while archiving went on at its full rate: the running write mounts sufficed. With recalls in the load, it follows the
 takeover by 0.04 to 0.07 s. In one such trial without recalls, 0d23ab8 expired 17 live nodes.
+
+## PUTs through 500 nodes on one machine
+
+`bench/catalog_load.py puts puts` on one 8-core VM, with 7c99c7a. The ratio is 40%, against a target of 80%.
+
+| | PUTs a second | Tape copies per PUT | Cores: buffer nodes | Tape servers | PostgreSQL | Supervisors | Context switches a second |
+|---|---|---|---|---|---|---|---|
+| 6 buffer nodes | 4,347 | 1.1 | 3.32 | 0.44 | 3.13 | 0.27 | 63,000 |
+| 250 + 250 | 1,749 | 2.0 | 3.52 | 0.87 | 2.14 | 0.37 | 79,000 |
+| 250 + 250, idle | | | 1.00 | 0.45 | 0.09 | 0.15 | 51,000 |
+
+A PUT costs 3.9 ms of CPU time against 1.6, of which 1.0 is the idle cost. The small cluster also postpones half of its
+archiving. The guess that hundreds of drives mount for a few files was wrong: the large cluster loaded six tapes.
+The profile of `ftad` is flat. Over 40% is in the kernel, led by thread wake-ups and switches; copying the node list is about 1%.
+
+One change was tried: checking the disk's identity every 0.5 s instead of 0.1 s. Context switches fell to 69,000 and 68,000
+from 83,000 and 72,000, but the rate was 1,610 and 1,568 against 2,002 and 1,534, so it was reverted. That build also had
+unrelated changes. Not built: event-driven replacements for the other 0.1 s timers (prober, state follower, loaded drives).

@@ -50,9 +50,9 @@ Result<catalog::ItemCount> run_step(catalog::Catalog& catalog, const Task& task,
   if (task.function == MaintenanceFunction::purge_deleted) FTA_FAULT_POINT("delete.before_purge");
   if (task.function == MaintenanceFunction::sweep_repacks) FTA_FAULT_POINT("repack.before_sweep");
   if (task.function == MaintenanceFunction::reclaim_tapes) FTA_FAULT_POINT("relabel.before_reclaim");
-  const auto progress = FTA_TRY(from_json<catalog::ItemCount>(
-      FTA_TRY(catalog.call_function(get_name(task.function), catalog::Lane::bulk,
-                                    format_json(catalog::MaintenanceStep{term, task.limit, task.min_lag_s, task.walks_directories})))));
+  const auto progress = FTA_TRY(from_json<catalog::ItemCount>(FTA_TRY(catalog.call_function(
+      get_name(task.function), catalog::Lane::bulk,
+      format_json(catalog::MaintenanceStep{term, task.limit, task.min_lag_s, task.walks_directories})))));
   if (progress.item_count == 0) return progress;
   if (task.function == MaintenanceFunction::purge_deleted) FTA_FAULT_POINT("delete.after_purge");
   if (task.function == MaintenanceFunction::sweep_repacks) FTA_FAULT_POINT("repack.after_sweep");

@@ -109,7 +109,8 @@ std::vector<TapeId> list_unmountable_recall_tapes(const ClusterState& state) {
     tape_ids.push_back(tape_id);
   };
   const auto has_unusable_library = [&](const auto& pool) {
-    return std::ranges::any_of(pool.second.library_ids, [&](LibraryId id) { return state.count_usable_drives(id) == 0; });
+    return std::ranges::any_of(pool.second.library_ids,
+                               [&](LibraryId id) { return state.count_usable_drives(id) == 0; });
   };
   if (std::ranges::any_of(state.pools, has_unusable_library)) {
     for (const auto& [tape_id, queues] : state.recall_queues) add_if_unmountable(tape_id);
