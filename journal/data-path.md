@@ -288,3 +288,44 @@ cores, the one final pair showed almost no gain: 8.6 against 8.3 s.
 | `fta put` to a RAM disk | 0.88 | 1.28 |
 
 The same reads reach 98.6 to 99.4% on an idle 32-core VM.
+
+## Congestion control on short links
+
+This replaces the small send buffer above. All figures are from one 8-core AMD EPYC VM that defaults to BBR.
+
+**Roofline,** in GB/s, from a bare program that moves 1 GiB:
+
+| Stage | Rate |
+|---|---|
+| Loopback with BBR and the send buffer of 512 KiB | 2.2-3.3 |
+| Loopback with Reno, with or without that buffer | 4.7-6.2 |
+| `pwrite` to tmpfs, three times in a row | 0.30, 0.97, 2.36 |
+| `recv` and `pwrite` to tmpfs, best of three: one thread; two that alternate; a ring; four with `mmap` | 1.6; 2.1; 1.7; 1.9 |
+
+The VM returns free blocks of 2 MiB to its host, which is the likely cause of the spread of `pwrite`. So
+`bench/one_file.py` first touches and fragments its memory. **Its figures cannot be compared with the earlier ones:** the
+unchanged `7c99c7a` already shows 1.27 and 1.57 GB/s, where 0.74 (to disk) and 1.14 were published.
+
+| `bench/one_file.py`, one run each | `fta put`, GB/s | `fta get`, GB/s | GET, CPU-s/GB |
+|---|---|---|---|
+| `7c99c7a` | 1.27, 1.35, 1.25 | 1.58, 1.56, 1.57 | 0.29, 0.27, 0.27 |
+| **Reno: kept** | 1.25, 1.42, 1.49 | 1.68, 1.88, 1.85 | 0.25, 0.27, 0.25 |
+| The same ten minutes later (`perf` ran during the first upload) | 1.15, 1.21, 1.22 | | 0.30, 0.29, 0.29 |
+| Reno and the small send buffer | 1.22, 1.38, 1.24 | | 0.30, 0.31, 0.31 |
+| Reno, and two alternating threads in the gateway and in `fta get` | 1.37, 1.41, 1.50 | 1.45, 1.47, 1.41 | |
+| Two threads in `fta put` too, with the small send buffer | 0.90, 1.11, 1.06 | | |
+
+The versions did not alternate, and only the download's gain exceeds the drift. A second thread lost for the third time.
+The bare program's writes are unordered; the prototype orders them with a mutex, and so wakes a thread for each block.
+
+**`fta put` misses 1.5 GB/s.** It keeps 3.4 cores busy in five threads. The largest item is the release of spin locks, 18% of
+the busy samples, probably in wake-ups; the copy into tmpfs is 7%. Which thread limits the rate was not established.
+Fewer wake-ups are the next thing to try: whole blocks on the peer, and a lasting writer thread.
+
+| `bench/data_path.py --scale 0.4`, CPU-s/GB of GETs, two runs | From the page cache | From disk |
+|---|---|---|
+| FTA | 0.246, 0.268 | 0.55, 0.40 |
+| XRootD, with the system's BBR | 0.268, 0.275 | 0.35, 0.36 |
+
+So FTA equals XRootD only from the page cache, and only because XRootD pays for BBR: see its 0.07-0.09 with Reno above.
+From disk, the gap is about the 0.13 CPU-s/GB that the verification takes to load the bytes. No real LAN was measured.

@@ -18,3 +18,12 @@ idle, mostly in the network tunnel. A holder that only sends reaches 500 MB/s, b
 - **The cost:** where the network is faster than the disk, readers wait for the copy. On one machine, 8 readers of a 1 GB
   file got 5.6, 7.1 and 6.5 GB/s over the 2 s in which it was made, against 10.2, 10.6 and 9.9. Afterwards they got 10.6,
   10.9 and 10.0, against 9.7, 9.6 and 8.9. `bench/data_path.py` now warms up for 6 s, and so reports the later figure.
+
+## Clients on their own machines
+
+Eight 2-core buffer nodes, and 500 readers of one 2 GB file on 16 other machines. In one run the readers received 1.6 GB/s
+in the first 5 s, 4.4 in the next 5, and 4.8 from then until the end at 30 s. That is 600 MB/s from each node, so the former
+limit was the readers' share of the nodes' cores.
+
+The runs of `0d23ab8` in this layout failed in their set-up. Its two holders would send 1.2 GB/s at the same rate each, and
+sent 0.7 to 1.0 in the former layout. The gain of four times is therefore an estimate.

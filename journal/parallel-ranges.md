@@ -37,3 +37,17 @@ and two reads that are local a quarter of the time: 3.5 expected.
 The floor is 2, if each replica lies on the machine of a drive that writes one of its copies. That needs a write mount
 on every gateway's machine, and claims by location in place of dataset, which would scatter a dataset over many tapes.
 It was not built.
+
+## More streams, and a shorter retransmission timeout
+
+On later machines, with `iperf3` (8 streams to each node) measured beside each transfer of 2 GB. MB/s, and percent of `iperf3`:
+
+| Variant | Archive | Recall |
+|---|---|---|
+| **8 streams to read, 12 to write: kept** | 281 (94), 299 (100) | 236 (78), 226 (77) |
+| 16 and 24 streams | 251 (85), 241 (76) | 182, 155 (58) |
+| The same with `TCP_RTO_MIN_US` of 20 ms | 269 (83), 278 (88), 277 (96) | 278 (80), 194 (60) |
+
+More streams lose. The shorter timeout recovers part of that, which points to lost packets. With the usual streams it ran
+only once, on other machines: 339 MB/s (85% of the cap) and 313. That combination deserves alternating runs. Recalls still
+miss 80% narrowly, and the cause is not isolated.

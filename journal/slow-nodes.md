@@ -40,3 +40,20 @@ found one of 50 Mbit/s after 5.5 s.
 - A replacement copy runs at the full rate of its link. For the 10 to 15 s that it took, the p99 of small PUTs on that
   gateway was 2 to 2.5 times the quiet median. Pacing the copy would lengthen the time with one replica, and was not tried.
 - Clients choose their gateway, and nothing moves them away from a slow one.
+
+## A replacement over one connection
+
+The guess was that the copy's twelve streams fill the link's queues. `experiments/single-stream-replacement.patch` uses
+one. In one trial with three 2-core buffer nodes and a disk capped at 20 MiB/s, the alarm came after 5.7 s.
+
+| p99 of small PUTs, ms | Quiet | 10 to 25 s after the fault | 25 to 40 s, with no copy running |
+|---|---|---|---|
+| First gateway | 69 | 130 | 183 |
+| Second gateway | 67 | 274 | 147 |
+
+The target is missed even after the copies. With one of three nodes avoided, every replica of both gateways crosses
+the one remaining link, so this layout cannot show the copy's own cost; a larger one is needed. The affected uploads took
+31 s against the usual 14. There was no run without the patch, so no gain is shown, and it was not kept.
+
+The patch also slows the client so that it ends with the copy. Without that, a failure late in a 10 GB upload can leave the
+client waiting for longer than its 60 s timeout (calculated for 130 MB/s, not observed); it then sends the file again.

@@ -18,6 +18,7 @@
 #include <system_error>
 
 #include "common/clock.h"
+#include "http/tcp_tuning.h"
 
 namespace fta::http {
 namespace {
@@ -32,18 +33,6 @@ std::string describe_errno(int number = errno) { return std::generic_category().
 void enable_option(int descriptor, int level, int option) {
   const int enabled = 1;
   setsockopt(descriptor, level, option, &enabled, sizeof enabled);
-}
-
-// On a very short link, a small send buffer still allows 10 GB/s, and spares most of the timers with which BBR paces a
-// large one: see journal/data-path.md. No effect before the handshake.
-void limit_send_buffer(int descriptor) {
-  constexpr uint32_t kMaxRoundTripUs = 50;
-  constexpr int kRequestedBytes = 256 << 10;  // The kernel doubles it.
-  tcp_info state{};
-  socklen_t size = sizeof state;
-  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &state, &size);
-  if (state.tcpi_rtt == 0 || state.tcpi_rtt > kMaxRoundTripUs) return;
-  setsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &kRequestedBytes, sizeof kRequestedBytes);
 }
 
 bool has_event(int descriptor, short events) {
@@ -67,6 +56,7 @@ Result<AddressList> resolve_host(const std::string& host, int port) {
 Result<std::unique_ptr<Socket>> create_socket(const addrinfo& address, const std::string& name, int& descriptor) {
   descriptor = ::socket(address.ai_family, kSocketType, 0);
   if (descriptor < 0) return make_error(ErrorCode::unavailable, "create socket for {}: {}", name, describe_errno());
+  tune_new_socket(descriptor);
   return std::make_unique<Socket>(descriptor, name);
 }
 
@@ -100,7 +90,7 @@ Result<std::unique_ptr<Socket>> Socket::connect(const std::string& host, int por
     socklen_t size = sizeof error;
     getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error, &size);
     if (error != 0) return socket->make_failure("connect to", describe_errno(error));
-    limit_send_buffer(descriptor);
+    tune_connection(descriptor);
     return socket;
   };
   const AddressList addresses = FTA_TRY(resolve_host(host, port));
@@ -123,7 +113,6 @@ Result<std::unique_ptr<Socket>> Socket::listen(const std::string& address, int p
 
 Socket::Socket(int descriptor, std::string peer_name) : descriptor_(descriptor), peer_name_(std::move(peer_name)) {
   enable_option(descriptor_, IPPROTO_TCP, TCP_NODELAY);
-  limit_send_buffer(descriptor_);
 }
 
 Socket::~Socket() {
@@ -134,8 +123,9 @@ Socket::~Socket() {
 
 Result<std::unique_ptr<Socket>> Socket::accept() {
   const auto accept_connection = [&] { return accept4(descriptor_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); };
-  return std::make_unique<Socket>(static_cast<int>(FTA_TRY(run_system_call(POLLIN, "accept on", accept_connection))),
-                                  "the client");
+  const auto descriptor = static_cast<int>(FTA_TRY(run_system_call(POLLIN, "accept on", accept_connection)));
+  tune_connection(descriptor);
+  return std::make_unique<Socket>(descriptor, "the client");
 }
 
 int Socket::get_local_port() const { return get_address(descriptor_, getsockname).second; }
