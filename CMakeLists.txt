@@ -32,7 +32,7 @@ if(FTA_BUILD_TESTS)
 endif()
 
 include(cmake/modules.cmake)
-file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt src/bench/*/CMakeLists.txt)
 foreach(module_file ${module_files})
   get_filename_component(module_directory ${module_file} DIRECTORY)
   add_subdirectory(${module_directory})

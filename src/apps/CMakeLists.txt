@@ -6,5 +6,5 @@ add_executable(fta fta.cc tsan_options.cc)
 target_link_libraries(fta fta_cli)
 
 add_executable(fta-bench fta_bench.cc tsan_options.cc)
-target_link_libraries(fta-bench fta_bench fta_control_bench fta_simulator)
+target_link_libraries(fta-bench fta_control_plane fta_replay fta_simulator fta_stream)
 add_dependencies(fta-bench fta ftad)

@@ -6,12 +6,12 @@
 #include <atomic>
 #include <csignal>
 
-#include "bench/demo.h"
-#include "bench/replay_command.h"
-#include "bench/stream_load.h"
+#include "bench/control_plane/command.h"
+#include "bench/replay/demo.h"
+#include "bench/replay/replay_command.h"
+#include "bench/simulator/command.h"
+#include "bench/stream/stream_load.h"
 #include "common/clock.h"
-#include "control_bench/command.h"
-#include "simulator/command.h"
 
 namespace fta::bench {
 namespace {

@@ -318,7 +318,7 @@ TEST_F(PolicyTest, MovesATapeOutOfAFailedOrDownDrive) {
   EXPECT_EQ(decide_mounts().mounts.at(0).drive_id, view.drives[1].drive_id);
 }
 
-TEST_F(PolicyTest, RepacksTwinsTogetherInTimeForTheDeadline) {
+TEST_F(PolicyTest, RepacksBothCopiesTogetherInTimeForTheDeadline) {
   settings.reclaim_deadline_s = 1000;
   for (const int64_t library : {1, 2}) {
     add_drives(4, library);

@@ -51,12 +51,12 @@ double count_concurrent_repacks(const PoolSpace& space, const TapeState& tape) {
 }
 
 // True if an adjacent task of another pool appears to hold the same files, so that one read serves both.
-bool has_twin(const std::vector<ReclaimTask>& tasks, size_t index) {
-  const auto is_twin = [&](size_t other_index) {
+bool shares_reads(const std::vector<ReclaimTask>& tasks, size_t index) {
+  const auto has_same_files = [&](size_t other_index) {
     return other_index < tasks.size() && tasks[other_index].tape->pool_id != tasks[index].tape->pool_id &&
            tasks[other_index].tape->live_bytes == tasks[index].tape->live_bytes;
   };
-  return (index > 0 && is_twin(index - 1)) || is_twin(index + 1);
+  return (index > 0 && has_same_files(index - 1)) || has_same_files(index + 1);
 }
 
 // The share of the live files that the tape's repack moves, if framing is spread evenly.
@@ -219,7 +219,7 @@ std::vector<ReclaimTask> forecast_reclaim(const ClusterState& state, const std::
       task.finish_at_s = state.now_s + (is_repack ? get_repack_latency_s(state, read_s) : mounts_s);
       continue;
     }
-    const double read_share = has_twin(tasks, index) ? 1.0 / state.settings.tape_copies : 1;
+    const double read_share = shares_reads(tasks, index) ? 1.0 / state.settings.tape_copies : 1;
     const double latency_s =
         is_repack ? add_repack(state, spaces.at(tape.pool_id), task, read_share, backlog) : mounts_s;
     const double erase_s = cycle_s / 2 + 2 * state.model.get_locate_s(tape.first_dead_position.value_or(0), tape);

@@ -4,8 +4,8 @@
 
 #include <iostream>
 
+#include "bench/simulator/model_catalog.h"
 #include "common/json.h"
-#include "simulator/model_catalog.h"
 
 namespace fta::simulator {
 namespace {

@@ -1,5 +1,5 @@
 # Only the parsers are compiled, not their whole modules.
-set(parser_sources auth/principal.cc bench/trace.cc buffer/replica_file.cc cli/path_list.cc gateway/header_fields.cc
+set(parser_sources auth/principal.cc bench/replay/trace.cc buffer/replica_file.cc cli/path_list.cc gateway/header_fields.cc
                    gateway/paths.cc http/connection.cc http/message.cc http/socket.cc http/tls_context.cc
                    tape/format.cc tape/record.cc)
 list(TRANSFORM parser_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)

@@ -1,7 +1,7 @@
 #include <cmath>
 #include <sstream>
 
-#include "bench/trace.h"
+#include "bench/replay/trace.h"
 #include "common/path.h"
 #include "fuzz.h"
 

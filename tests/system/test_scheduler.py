@@ -63,8 +63,8 @@ def test_only_the_dead_node_expires_although_observations_keep_having_gaps(clust
     assert wait_until(pause_leader_and_list_expired_nodes) == ["tape-0"]
 
 
-def test_uptime_stops_while_nothing_replicates(cluster):
-    def get_uptime():
+def test_service_time_stops_while_nothing_replicates(cluster):
+    def get_service_time():
         return cluster.query_catalog("SELECT uptime_s FROM scheduler_state")[0][0]
 
     check_archiving(cluster, "/first")
@@ -72,9 +72,9 @@ def test_uptime_stops_while_nothing_replicates(cluster):
     try:
         for pid in sender_pids:
             os.kill(pid, signal.SIGSTOP)
-        uptime_s = get_uptime()
+        uptime_s = get_service_time()
         time.sleep(5)
-        assert get_uptime() - uptime_s < 2.5  # Unreplicated ticks continue for 1 s, and each adds at most 1 s.
+        assert get_service_time() - uptime_s < 2.5  # Unreplicated ticks continue for 1 s, and each adds at most 1 s.
     finally:
         for pid in sender_pids:
             os.kill(pid, signal.SIGCONT)

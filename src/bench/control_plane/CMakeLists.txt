@@ -1,0 +1,1 @@
+fta_add_module(control_plane LIBRARIES fta_replay fta_launcher fta_common fta_http)

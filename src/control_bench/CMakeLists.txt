@@ -1,1 +1,0 @@
-fta_add_module(control_bench LIBRARIES fta_bench fta_launcher fta_common fta_http)
