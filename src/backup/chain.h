@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "backup/wal_files.h"
+#include "backup/base_range.h"
 
 namespace fta::backup {
 

@@ -1,8 +1,8 @@
 // A backup node's queries to the primary of one term.
 #pragma once
 
+#include "backup/base_range.h"
 #include "backup/primary_watcher.h"
-#include "backup/wal_files.h"
 #include "catalog/connection.h"
 
 namespace fta::backup {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "backup/wal_files.h"
+#include "backup/base_range.h"
 #include "common/file.h"
 #include "common/process.h"
 

@@ -50,7 +50,7 @@ ErrorCode classify_error(const PGresult* result) {
 }
 
 // libpq exposes the SQLSTATE of a failed connection only in its verbose message. The start of a session reads nothing
-// but system catalogs, so an internal error there is damage too.
+// but system catalogs, so an internal error or a missing database (3D000) is damage too.
 tl::unexpected<Error> classify_startup_error(std::string message) {
   constexpr size_t kStateLength = 5;
   for (const std::string_view severity : {"FATAL:  ", "PANIC:  "}) {
@@ -59,7 +59,9 @@ tl::unexpected<Error> classify_startup_error(std::string message) {
     if (message.find(": ", start) != start + kStateLength) continue;
     const std::string sql_state = message.substr(start, kStateLength);
     message.erase(start, kStateLength + 2);
-    if (sql_state == "XX000" || is_corruption(sql_state, "")) return make_error(ErrorCode::corrupt, "{}", message);
+    if (message.find("could not write init file") != std::string::npos) break;  // XX000, but from a full disk.
+    if (sql_state == "XX000" || sql_state == "3D000" || is_corruption(sql_state, ""))
+      return make_error(ErrorCode::corrupt, "{}", message);
   }
   return make_error(ErrorCode::unavailable, "{}", message);
 }

@@ -40,7 +40,7 @@ struct TapeInfo {
   bool is_full = false;
   bool is_repacking = false;
   bool is_disabled = false;
-  bool is_disputed = false;                  // It can only be read and verified; see SetDisputes.
+  bool is_disputed = false;                  // It can only be read and verified; see set_disputes.
   std::optional<int64_t> intact_length;      // If set, the segments that end after it are lost.
   std::optional<double> oldest_delete_at_s;  // Of the dead bytes.
   std::optional<double> tail_since_s;        // A write mount has ended since then with data after end_position.

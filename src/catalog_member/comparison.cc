@@ -17,6 +17,9 @@ constexpr int64_t kItemRangeBlockCount = 16;
 // The delay before each repeated read of differing items. Two reads decide for row versions. The others are for items
 // that can return to an earlier value: index pages, and rows of system catalogs that are updated in place.
 constexpr std::array kRereadDelaysS = {0.0, 0.0, 0.005, 0.02};
+// Most indexes are this small, and planning a query for each would take longer than reading them.
+constexpr int64_t kSmallIndexBlockCount = 8;
+constexpr size_t kIndexGroupSize = 32;
 constexpr size_t kMaxFileIdCount = 1'000'000;
 constexpr size_t kMaxDescribedRelationCount = 8;
 
@@ -140,7 +143,6 @@ class ComparisonPass {
     result_.difference = fmt::format("{}", fmt::join(descriptions, "; "));
     result_.file_ids.assign(file_ids_.begin(), file_ids_.end());
     result_.tape_ids.assign(tape_ids_.begin(), tape_ids_.end());
-    result_.is_truncated = is_truncated_;
     result_.row_count = row_count_;
     return result_;
   }
@@ -174,10 +176,7 @@ class ComparisonPass {
       }
       return {};
     }));
-    std::vector<Step> steps;
-    for (const auto& [oid, relation] : relations) {
-      if (relation.kind != RelationKind::index || !extensions_.pageinspect.empty()) append_steps(relation, steps);
-    }
+    const std::vector<Step> steps = FTA_TRY(plan_steps(members, relations));
     FTA_TRY(run_steps(steps, options_, stop_,
                       [&](size_t thread_index, const Step& step) { return compare_step(pairs_[thread_index], step); }));
     // After a failover the members' histories can have forked, and WAL positions no longer order their reads.
@@ -185,6 +184,30 @@ class ComparisonPass {
       if (FTA_TRY(members.query_texts(kLatestTimelineSql)) == timelines) return {};
       return make_error(ErrorCode::unavailable, "a new timeline began during the pass");
     });
+  }
+
+  // Leaves out relations that are empty on both members, and groups of small indexes that are equal.
+  Result<std::vector<Step>> plan_steps(MemberPair& members, const std::map<int64_t, Relation>& relations) const {
+    std::vector<Step> steps;
+    std::vector<std::vector<int64_t>> groups;
+    for (const auto& [oid, relation] : relations) {
+      const bool is_index = relation.kind == RelationKind::index;
+      if (relation.block_count == 0 || (is_index && extensions_.pageinspect.empty())) continue;
+      if (!is_index || relation.block_count > kSmallIndexBlockCount) {
+        append_steps(relation, steps);
+        continue;
+      }
+      if (groups.empty() || groups.back().size() == kIndexGroupSize) groups.emplace_back();
+      groups.back().push_back(oid);
+    }
+    for (const std::vector<int64_t>& oids : groups) {
+      const auto digests =
+          members.query_texts(make_digest_query(make_index_group_query(oids, kSmallIndexBlockCount, extensions_)));
+      if (!digests && digests.error().code == ErrorCode::timeout) FTA_TRY(digests);
+      if (digests && digests->front() == digests->back()) continue;
+      for (const int64_t oid : oids) append_steps(relations.at(oid), steps);
+    }
+    return steps;
   }
 
   // Runs `attempt` with retries, and records the damage if its last error is a member's corruption.

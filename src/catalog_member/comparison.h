@@ -31,11 +31,11 @@ struct Comparison {
   std::optional<std::string> second_damage;
   // Empty unless the members persistently differ. Names the first relations and blocks, for an operator.
   std::string difference;
-  // The files and tapes that the differing rows refer to, on either member, in ascending order.
+  // The files and tapes that the differing rows refer to, on either member, in ascending order. The pass ends after a
+  // million files.
   std::vector<int64_t> file_ids;
   std::vector<int64_t> tape_ids;
-  bool is_truncated = false;  // The pass ended after a million file_ids, so other files and tapes can be affected too.
-  int64_t row_count = 0;      // Compared.
+  int64_t row_count = 0;  // Compared.
 };
 
 // Creates the extensions amcheck, pageinspect and pg_visibility, if they are missing. It does not wait for a standby.

@@ -33,7 +33,7 @@ bool Election::is_order_in(OrderKind kind, OrderProgress progress) const {
 
 bool Election::is_eligible() const {
   return has_learned_term_ && server_.is_verified && server_.is_running && !server_.is_empty && is_member(name_) &&
-         now_s_ >= ineligible_until_s_;
+         !server_.is_disk_full && now_s_ >= ineligible_until_s_;
 }
 
 bool Election::has_leader() const {
@@ -88,6 +88,14 @@ bool Election::is_quorum(const Statuses& members) const {
   return caught_up_count >= get_majority() || members.size() == state_.members.names.size() ||
          members.size() - empty_count + std::min<size_t>(empty_count, 1) > get_majority() ||
          (now_s_ < forced_until_s_ && members.size() >= get_majority());
+}
+
+bool Election::is_held_by_others(const WalPosition& position) const {
+  const Statuses holders = select_members([&](const ElectionStatus& member) {
+    return member.name != name_ && member.is_running && !member.is_empty && member.position.timeline == state_.term &&
+           member.position >= position;
+  });
+  return holders.size() >= get_majority();
 }
 
 ElectionMessage Election::make_message(const std::string& recipient) {
@@ -231,7 +239,7 @@ Order Election::advance_without_leader(const Statuses& voters) {
   if (empty_count == state_.members.names.size() && name_ == state_.members.names.front()) return {OrderKind::create};
   if (std::ranges::any_of(voters, &ElectionStatus::is_eligible)) return {};
   // Members can be compared only at the same position.
-  wait_reason_ = "waiting for the comparison of the members";
+  wait_reason_ = server_.is_disk_full ? "its disk is full" : "waiting for the comparison of the members";
   const ElectionStatus& highest = *std::ranges::max_element(
       voters, {}, [](const auto& voter) { return voter.is_running ? voter.position : WalPosition(); });
   const bool can_mirror = !server_.is_empty || order_.kind == OrderKind::mirror;  // It is empty during a rewind.

@@ -43,6 +43,8 @@ class Election {
   std::vector<ElectionStatus> list_live_peers() const;
   // True if it is the primary, its term has committed, and a majority is in contact.
   bool is_established_primary() const;
+  // True if the other members that have replayed the current term's WAL up to `position` are a majority of all.
+  bool is_held_by_others(const WalPosition& position) const;
   // True if a member or a change of the member list waits for a probe commit.
   bool is_probe_awaited() const;
   // For an operator: why there is no primary. Empty if there is one.

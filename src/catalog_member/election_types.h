@@ -99,6 +99,7 @@ struct ServerState {
   bool is_running = false;  // It answers queries, so it can supply WAL.
   bool is_empty = false;    // It has no copy, or an unfinished one.
   bool is_verified = false;
+  bool is_disk_full = false;
   bool is_stalled = false;  // As the primary, it no longer serves requests.
   // Exact once a fence is done, except that it is an upper bound if the server cannot run. Otherwise a lower bound.
   WalPosition position;

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "catalog_member/member_certificates.h"
+#include "catalog_member/wal_files.h"
 #include "common/process.h"
 
 namespace fta::catalog_member {
@@ -61,6 +62,11 @@ Result<MemberDirectory> MemberDirectory::enter_directory(const std::filesystem::
 
 bool MemberDirectory::contains(std::string_view name) const {
   return ::access(get_path(name).c_str(), F_OK) == 0 || errno != ENOENT;
+}
+
+bool MemberDirectory::is_disk_full() const {
+  std::error_code error;
+  return std::filesystem::space(path_, error).available < kSegmentBytes && !error;
 }
 
 Status MemberDirectory::write(std::string_view name, std::string_view content, mode_t mode) const {

@@ -15,6 +15,8 @@ class MemberDirectory {
   // The result is valid for this process and its children, for as long as this process lives.
   std::string get_path(std::string_view name) const { return path_ / name; }
   bool contains(std::string_view name) const;
+  // True if the file system has less available space than the WAL segment that a promotion writes.
+  bool is_disk_full() const;
   Status write(std::string_view name, std::string_view content, mode_t mode = 0600) const;
   // Removes a file or a tree, if it exists.
   Status remove(std::string_view name) const;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -29,10 +28,6 @@ void reset_environment(const MemberDirectory& directory) {
 Status configure_member_process(const MemberDirectory& directory) {
   if (::chdir("/") != 0) return make_system_error("chdir", "/");
   reset_environment(directory);
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("get", "RLIMIT_NOFILE");
-  limit.rlim_cur = limit.rlim_max;
-  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("raise", "RLIMIT_NOFILE");
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   ::signal(SIGPIPE, SIG_IGN);
   spdlog::flush_on(spdlog::level::info);

@@ -17,8 +17,8 @@ constexpr double kUrgentIntervalS = 0.002;  // Between the polls of a fence or a
 constexpr double kStartIntervalS = 0.03;
 constexpr double kMonitorIntervalS = 0.1;
 constexpr double kRetryDelayS = 0.3;
-constexpr double kCheckpointDelayS = 3;
-constexpr int kStallFailureCount = 10;  // This many failed starts count as a stall.
+constexpr double kReplicationWaitS = 2;  // After a failover, the other standbys usually catch up within this time.
+constexpr int kStallFailureCount = 10;   // This many failed starts count as a stall.
 constexpr double kSampleIntervalS = 1;
 
 }  // namespace
@@ -102,6 +102,12 @@ Status OrderExecutor::fence_server() {
     state_.server.is_running = false;
     callbacks_.report_state(state_);
     FTA_TRY(postgresql_.kill_server());
+    if (state_.order.kind == OrderKind::fence && postgresql_.needs_fallback_copy()) {
+      spdlog::info("returning to the fallback copy, because its replacement is unfinished");
+      ++state_.server.copy_number;
+      report_progress(OrderProgress::pending);
+      FTA_TRY(postgresql_.restore_fallback_copy());
+    }
     if (postgresql_.is_empty()) {
       state_.server.is_empty = true;
       state_.server.position = postgresql_.read_abandoned_position();
@@ -111,7 +117,7 @@ Status OrderExecutor::fence_server() {
   }
   FTA_TRY(postgresql_.clear_upstream());
   FTA_TRY(open_server());
-  FTA_TRY(postgresql_.remove_abandoned_position());
+  FTA_TRY(postgresql_.forget_previous_copy());
   FTA_TRY(postgresql_.signal_startup_process());
   while (true) {
     const WalState wal = FTA_TRY(refresh_state());
@@ -197,6 +203,7 @@ Status OrderExecutor::follow_primary() {
       FTA_TRY(abandon_copy({}));
       FTA_TRY(postgresql_.discard_data());
       FTA_TRY(run_copy_program(postgresql_.make_clone_command(primary)));
+      FTA_TRY(postgresql_.end_change());
       FTA_TRY(take_replication_slot(*connection, postgresql_.get_slot_name()));  // A change of members can drop it.
     }
     FTA_TRY(finish_copy(primary));
@@ -235,36 +242,50 @@ Status OrderExecutor::follow_primary() {
 Status OrderExecutor::rewind_copy(const NodeConfig& source, catalog::Connection& connection) {
   spdlog::info("rewinding to the timeline of {}", source.name);
   const int64_t timeline = state_.server.position.timeline;
-  // pg_rewind takes the timeline of each side from its last checkpoint.
+  // pg_rewind takes the timeline of the source from its last checkpoint.
   FTA_TRY(connection.execute_sql("CHECKPOINT", {}, [&] { return is_order_obsolete(); }));
   postgresql_.request_shutdown();
   state_.server.is_running = false;
   while (postgresql_.is_started()) FTA_TRY(wait_for_progress(kStartIntervalS));
-  const std::string checkpoint_timeline = FTA_TRY(postgresql_.read_control_value("Latest checkpoint's TimeLineID"));
   // The open connection shows that the primary has not restarted, perhaps with an old disk.
   const UpstreamHistory history = FTA_TRY(read_upstream_history(connection, ""));
   const CopyOrigin record = read_copy_origin(postgresql_.get_data_path());
   // The WAL after the fork was never committed.
   const auto later_fork = std::ranges::upper_bound(history.forks, state_.server.position);
   FTA_TRY(abandon_copy(later_fork == history.forks.begin() ? WalPosition() : *std::prev(later_fork)));
-  if (checkpoint_timeline != std::to_string(timeline)) {
-    spdlog::info("it cannot be rewound, because it has no checkpoint on timeline {}", timeline);
-    return {};
-  }
-  FTA_TRY(run_copy_program(postgresql_.make_rewind_command(source)));
-  if (!read_upstream_history(connection, "")) return abandon_copy({});
+  FTA_TRY(postgresql_.rewind_data(source, timeline, std::bind_front(&OrderExecutor::run_copy_program, this)));
+  if (!read_upstream_history(connection, "")) return {};
   // It must be verified again, but keeps most of its own pages, so it remains a witness for the primary.
-  return write_copy_origin(postgresql_.get_data_path(), {.origin = record.origin});
+  FTA_TRY(write_copy_origin(postgresql_.get_data_path(), {.origin = record.origin}));
+  return postgresql_.end_change();
 }
 
-// Makes the member count as empty until run_copy_program succeeds.
+// Makes the member count as empty until Postgresql::end_change.
 Status OrderExecutor::abandon_copy(WalPosition confirmed_bound) {
   confirmed_bound = std::max(confirmed_bound, postgresql_.read_abandoned_position());
+  FTA_TRY(postgresql_.kill_server());
+  state_.server.is_running = false;
+  FTA_TRY(protect_commits(confirmed_bound));
   state_.server = {.copy_number = state_.server.copy_number + 1, .is_empty = true, .position = confirmed_bound};
   report_progress(OrderProgress::pending);
-  FTA_TRY(postgresql_.kill_server());
   FTA_TRY(postgresql_.save_abandoned_position(confirmed_bound));
   return postgresql_.begin_change();
+}
+
+// Rule 11: the commits up to `confirmed_bound` stay on a majority of the disks while this copy is replaced.
+Status OrderExecutor::protect_commits(const WalPosition& confirmed_bound) {
+  const bool has_complete_copy = !postgresql_.is_empty() && !postgresql_.needs_more_wal();
+  const double deadline_s = get_monotonic_s() + kReplicationWaitS;
+  while (
+      !runner_.update_election([&](const Election& election) { return election.is_held_by_others(confirmed_bound); })) {
+    if (!has_complete_copy) return {};
+    if (get_monotonic_s() > deadline_s) {
+      spdlog::info("keeping a fallback copy, because no majority of the members has its WAL without it");
+      return postgresql_.save_fallback_copy(std::bind_front(&OrderExecutor::run_copy_program, this));
+    }
+    FTA_TRY(wait_for_progress(kStartIntervalS));
+  }
+  return postgresql_.remove_fallback_copy();
 }
 
 Status OrderExecutor::abandon_whole_copy() {
@@ -286,7 +307,7 @@ Status OrderExecutor::run_copy_program(const std::vector<std::string>& arguments
   }
   if (wait_status != 0)
     return make_error(ErrorCode::internal, "{} failed with wait status {}", arguments[0], wait_status);
-  return postgresql_.end_change();
+  return {};
 }
 
 Status OrderExecutor::lead_members() {
@@ -314,14 +335,7 @@ Status OrderExecutor::lead_members() {
                       state_.server.position.timeline);
   }
   report_progress(OrderProgress::done);
-  // Until a checkpoint on the new timeline has ended, this member could not be rewound. PostgreSQL's own takes minutes.
-  double checkpoint_at_s = get_monotonic_s() + kCheckpointDelayS;
-  return monitor_server([&] {
-    if (get_monotonic_s() < checkpoint_at_s) return true;
-    checkpoint_at_s = INFINITY;
-    postgresql_.request_checkpoint();
-    return true;
-  });
+  return monitor_server([] { return true; });
 }
 
 // The one rule for a member that makes no progress: restart it, and if that does not help, clone the primary.

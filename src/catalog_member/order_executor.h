@@ -54,6 +54,7 @@ class OrderExecutor {
   Status run_copy_program(const std::vector<std::string>& arguments);
   // No commit that the copy has confirmed is after `confirmed_bound`.
   Status abandon_copy(WalPosition confirmed_bound);
+  Status protect_commits(const WalPosition& confirmed_bound);
   Status abandon_whole_copy();
   Status recover_from_stall();
 

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "catalog_member/control_file.h"
 #include "catalog_member/server_parameters.h"
 #include "catalog_member/wal_directory.h"
 #include "common/clock.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr double kShutdownTimeoutS = 5;
 constexpr size_t kMaxNameLength = 63;  // PostgreSQL truncates a longer application_name.
 constexpr const char* kAbandonedPositionFile = "abandoned-position.json";
+constexpr const char* kIncompleteFallbackDirectory = "postgresql.fallback.incomplete";
 // A primary that has restarted can have an old disk.
 constexpr const char* kPrimaryOnly = "target_session_attrs=primary";
 constexpr const char* kRoleFile = "role.conf";
@@ -81,7 +83,7 @@ Status Postgresql::check_version() const {
 
 Status Postgresql::prepare_directory() const {
   for (const char* name : {"etcd", "bin", "patroni.yml", "promote.curl", "pgpass"}) FTA_TRY(directory_.remove(name));
-  if (is_new()) FTA_TRY(remove_abandoned_position());
+  if (is_new()) FTA_TRY(forget_previous_copy());
   return directory_.write("peer.pgpass", fmt::format("*:*:*:postgres:{}\n", members_.get_secrets().superuser_password));
 }
 
@@ -153,7 +155,43 @@ WalPosition Postgresql::read_abandoned_position() const {
       .value_or(WalPosition());
 }
 
-Status Postgresql::remove_abandoned_position() const { return directory_.remove(kAbandonedPositionFile); }
+Status Postgresql::save_fallback_copy(const ProgramRunner& run_program) const {
+  FTA_TRY(remove_fallback_copy());
+  const std::string path = directory_.get_path(kIncompleteFallbackDirectory);
+  Status status = run_program({FTA_TRY(find_program("cp")), "-a", "--reflink=auto", get_data_path() + "/.", path});
+  if (status) status = run_program({get_program("initdb"), "--sync-only", path});
+  if (!status) {
+    FTA_TRY(remove_fallback_copy());  // It can have filled the disk.
+    return status;
+  }
+  FTA_TRY(rename_file(path, directory_.get_path(kFallbackDirectory)));
+  return sync_directory(directory_.get_path("."));
+}
+
+bool Postgresql::needs_fallback_copy() const {
+  return directory_.contains(kFallbackDirectory) && (is_empty() || needs_more_wal());
+}
+
+Status Postgresql::restore_fallback_copy() {
+  // Without a data directory the member is empty, so the marker can go first.
+  FTA_TRY(discard_data());
+  FTA_TRY(end_change());
+  FTA_TRY(rename_file(directory_.get_path(kFallbackDirectory), get_data_path()));
+  return sync_directory(directory_.get_path("."));
+}
+
+Status Postgresql::remove_fallback_copy() const {
+  if (directory_.contains(kFallbackDirectory)) {
+    FTA_TRY(rename_file(directory_.get_path(kFallbackDirectory), directory_.get_path(kIncompleteFallbackDirectory)));
+    FTA_TRY(sync_directory(directory_.get_path(".")));
+  }
+  return directory_.remove(kIncompleteFallbackDirectory);
+}
+
+Status Postgresql::forget_previous_copy() const {
+  FTA_TRY(remove_fallback_copy());
+  return directory_.remove(kAbandonedPositionFile);
+}
 
 std::string Postgresql::make_peer_connection_string(const NodeConfig& peer, const std::string& application_name) const {
   auto parameters = catalog::make_connection_parameters(members_.get_settings(), peer);
@@ -175,9 +213,15 @@ std::vector<std::string> Postgresql::make_clone_command(const NodeConfig& source
           make_peer_connection_string(source, kUnconfirmingName) + kPrimaryOnly};
 }
 
-std::vector<std::string> Postgresql::make_rewind_command(const NodeConfig& source) const {
-  return {get_program("pg_rewind"), "--target-pgdata", directory_.get_path(kDataDirectory), "--source-server",
-          make_peer_connection_string(source, kUnconfirmingName)};
+Status Postgresql::rewind_data(const NodeConfig& source, int64_t timeline, const ProgramRunner& run_program) const {
+  const std::string control_path = directory_.get_path(make_data_path("global/pg_control"));
+  const std::string original = FTA_TRY(read_file(control_path));
+  const std::string edited = FTA_TRY(set_checkpoint_timeline(original, static_cast<uint32_t>(timeline)));
+  FTA_TRY(replace_file(control_path, edited));
+  FTA_TRY(run_program({get_program("pg_rewind"), "--target-pgdata", get_data_path(), "--source-server",
+                       make_peer_connection_string(source, kUnconfirmingName)}));
+  // pg_rewind replaces the file, unless it finds nothing to undo.
+  return FTA_TRY(read_file(control_path)) == edited ? replace_file(control_path, original) : Status();
 }
 
 Status Postgresql::write_configuration() const {

@@ -35,6 +35,11 @@ class Postgresql {
   static constexpr const char* kDataDirectory = "postgresql";
   // Exists while a clone, a rewind or a removal changes the data directory.
   static constexpr const char* kChangeMarker = "postgresql.changing";
+  // Holds the previous copy during a clone or a rewind, if the other members need it (rule 11).
+  static constexpr const char* kFallbackDirectory = "postgresql.fallback";
+
+  // Runs a program to its end.
+  using ProgramRunner = std::function<Status(const std::vector<std::string>& arguments)>;
 
   Postgresql(const Members& members, const NodeConfig& node, const MemberDirectory& directory, int log_descriptor)
       : members_(members), node_(node), directory_(directory), log_descriptor_(log_descriptor) {}
@@ -63,11 +68,20 @@ class Postgresql {
   // confirmed.
   Status save_abandoned_position(const WalPosition& position) const;
   WalPosition read_abandoned_position() const;
-  Status remove_abandoned_position() const;
+  // These three need a server that is not running.
+  Status save_fallback_copy(const ProgramRunner& run_program) const;
+  bool needs_fallback_copy() const;
+  Status restore_fallback_copy();
+  Status remove_fallback_copy() const;
+  // Removes the abandoned position and the fallback copy.
+  Status forget_previous_copy() const;
   // True if it has no copy, and was not replacing one.
-  bool is_new() const { return is_empty() && !directory_.contains(kChangeMarker); }
+  bool is_new() const {
+    return is_empty() && !directory_.contains(kChangeMarker) && !directory_.contains(kFallbackDirectory);
+  }
   std::vector<std::string> make_clone_command(const NodeConfig& source) const;
-  std::vector<std::string> make_rewind_command(const NodeConfig& source) const;
+  // Precondition: the server has shut down cleanly with its last record on `timeline`, and a change has begun.
+  Status rewind_data(const NodeConfig& source, int64_t timeline, const ProgramRunner& run_program) const;
 
   // Starts the server as a standby that confirms no commit. A crashed primary thus recovers without writing WAL, which
   // on an old disk would fork its timeline. Precondition: kill_server has succeeded.

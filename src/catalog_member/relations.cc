@@ -83,6 +83,16 @@ std::string make_item_query(const Relation& relation, BlockRange range, const Ex
                      fmt::arg("pageinspect", extensions.pageinspect));
 }
 
+std::string make_index_group_query(const std::vector<int64_t>& oids, int64_t block_count,
+                                   const ExtensionSchemas& extensions) {
+  return fmt::format(
+      "SELECT hashint8extended(hash, index_oid::bigint) AS hash FROM unnest('{{{}}}'::oid[]) index_oid, LATERAL ({}) "
+      "pages",
+      fmt::join(oids, ","),
+      fmt::format(kIndexItemsSql, fmt::arg("oid", "index_oid"), fmt::arg("start", 0), fmt::arg("end", block_count),
+                  fmt::arg("pageinspect", extensions.pageinspect)));
+}
+
 std::string make_digest_query(const std::string& item_query) {
   return fmt::format("SELECT concat(count(*), ' ', sum(hash)) FROM ({}) items", item_query);
 }

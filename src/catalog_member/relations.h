@@ -40,6 +40,10 @@ Result<std::vector<Relation>> list_relations(Session& session, std::optional<int
 // value of a sequence, or an index page. Intact members have equal items at equal WAL positions.
 std::string make_item_query(const Relation& relation, BlockRange range, const ExtensionSchemas& extensions);
 
+// Returns a query for the `hash` of each of the first `block_count` pages of several indexes.
+std::string make_index_group_query(const std::vector<int64_t>& oids, int64_t block_count,
+                                   const ExtensionSchemas& extensions);
+
 // Returns a query for one text value: the number of rows of `item_query`, a space, and a digest of them.
 std::string make_digest_query(const std::string& item_query);
 

@@ -23,7 +23,8 @@ std::string read_position(pid_t pid) {
   }
   const std::string program = read_entry("comm");
   const bool is_single_user_recovery = program == "postgres\n" && command.find("--single") != command.npos;
-  if (program != "pg_basebackup\n" && program != "pg_rewind\n" && !is_single_user_recovery) return "";
+  if (program != "pg_basebackup\n" && program != "pg_rewind\n" && program != "cp\n" && !is_single_user_recovery)
+    return "";
   const std::string counters = read_entry("io");
   return counters.substr(0, counters.find("syscr"));  // The bytes read and written.
 }

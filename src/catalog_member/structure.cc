@@ -27,20 +27,21 @@ constexpr const char* kVisibilitySql = R"(
 constexpr const char* kSequenceSql = "SELECT 'the sequence has no value' WHERE NOT EXISTS (SELECT FROM {})";
 
 struct IndexDefinition {
+  int64_t oid = 0;
   int64_t table_oid = 0;
   std::string table_name;
   int64_t table_bytes = 0;
   std::string keys;
   std::string predicate = "true";
-  FTA_FIELDS(IndexDefinition, table_oid, table_name, table_bytes, keys, predicate)
+  FTA_FIELDS(IndexDefinition, oid, table_oid, table_name, table_bytes, keys, predicate)
 };
 
 constexpr const char* kIndexDefinitionSql = R"(
   SELECT indrelid::bigint AS table_oid, indrelid::regclass AS table_name, pg_relation_size(indrelid) AS table_bytes,
-         pg_get_expr(indpred, indrelid) AS predicate,
+         indexrelid::bigint AS oid, pg_get_expr(indpred, indrelid) AS predicate,
          (SELECT string_agg(pg_get_indexdef(indexrelid, number, false), ', ')
           FROM generate_series(1, indnkeyatts) number) AS keys
-  FROM pg_index WHERE indexrelid = {} AND indisvalid)";
+  FROM pg_index WHERE indexrelid = ANY ('{{{}}}'::oid[]) AND indisvalid)";
 
 // amcheck finds missing entries, but not dangling ones. An index scan returns a row twice if a dangling entry points to
 // its slot, and an index-only scan counts one that points into an all-visible page. FILTER keeps the scan of the table
@@ -97,17 +98,31 @@ Status check_table(Session& session, const Relation& table, BlockRange range, co
   return {};
 }
 
-Status check_index(Session& session, const Relation& index, const ExtensionSchemas& extensions, bool is_compared) {
-  const auto definitions = FTA_TRY(session.query_rows<IndexDefinition>(fmt::format(kIndexDefinitionSql, index.oid)));
-  if (definitions.empty()) return {};  // It has been dropped or rebuilt.
-  const IndexDefinition& definition = definitions.front();
+using IndexDefinitions = std::vector<IndexDefinition>;
+
+Result<IndexDefinitions> list_index_definitions(Session& session, const std::vector<Relation>& relations) {
+  std::vector<int64_t> oids;
+  for (const Relation& relation : relations) {
+    if (relation.kind == RelationKind::index) oids.push_back(relation.oid);
+  }
+  return session.query_rows<IndexDefinition>(fmt::format(kIndexDefinitionSql, fmt::join(oids, ",")));
+}
+
+Status check_index(Session& session, const Relation& index, const IndexDefinitions& definitions,
+                   const ExtensionSchemas& extensions, bool is_compared) {
+  const auto found = std::ranges::find(definitions, index.oid, &IndexDefinition::oid);
+  if (found == definitions.end()) return {};  // It has been dropped or rebuilt.
+  const IndexDefinition& definition = *found;
+  const bool is_empty = definition.table_bytes == 0 && index.block_count == 1;  // It has only its metapage.
   if (is_compared && definition.table_bytes > kMaxComparedTableBytes) return {};
   const double timeout_s =
       Session::kQueryTimeoutS + static_cast<double>(definition.table_bytes) / kMinIndexCheckBytesPerS;
   if (!extensions.amcheck.empty()) {
     FTA_TRY(run_check(
-        session, fmt::format("SELECT {}.bt_index_check({}, heapallindexed => true)", extensions.amcheck, index.oid),
+        session,
+        fmt::format("SELECT {}.bt_index_check({}, heapallindexed => {})", extensions.amcheck, index.oid, !is_empty),
         timeout_s));
+    if (is_empty) return {};
   }
   if (!extensions.pageinspect.empty() && definition.table_bytes > 0) {
     FTA_TRY(run_check(session,
@@ -131,6 +146,8 @@ Status check_relations(const ConnectionParameters& member, const PassOptions& op
     relations = FTA_TRY(list_relations(sessions.at(0)));
     return {};
   }));
+  // After a failure each index reads its own definition, so that the error names it.
+  const Result<IndexDefinitions> definitions = list_index_definitions(sessions.at(0), relations);
   std::vector<Step> steps;
   for (const Relation& relation : relations) {
     if (relation.kind == RelationKind::table) {
@@ -143,15 +160,20 @@ Status check_relations(const ConnectionParameters& member, const PassOptions& op
   std::ranges::stable_sort(steps, {}, [](const Step& step) { return step.relation->kind; });
   return run_steps(steps, options, stop, [&](size_t thread_index, const Step& step) {
     Session& session = sessions[thread_index];
-    const auto check_relation = [&](const Relation& relation) {
+    const auto check_relation = [&](const Relation& relation, bool is_retry) -> Status {
       if (relation.kind == RelationKind::table) return check_table(session, relation, step.range, extensions);
-      if (relation.kind == RelationKind::index) return check_index(session, relation, extensions, options.is_compared);
+      if (relation.kind == RelationKind::index) {
+        if (definitions && !is_retry)
+          return check_index(session, relation, *definitions, extensions, options.is_compared);
+        const IndexDefinitions current = FTA_TRY(list_index_definitions(session, {relation}));
+        return check_index(session, relation, current, extensions, options.is_compared);
+      }
       return run_check(session, fmt::format(kSequenceSql, relation.name));
     };
     Status status = run_with_retries(stop, [&](bool is_retry) -> Status {
-      if (!is_retry) return check_relation(*step.relation);
+      if (!is_retry) return check_relation(*step.relation, false);
       const auto current = FTA_TRY(list_relations(session, step.relation->oid));  // It can be altered or dropped.
-      return current.empty() ? Status() : check_relation(current.front());
+      return current.empty() ? Status() : check_relation(current.front(), true);
     });
     if (!status) status.error().message = fmt::format("{}: {}", step.relation->name, status.error().message);
     return status;

@@ -146,6 +146,8 @@ void Supervisor::report_state(const ExecutorState& state) {
   // A server that only waits for a quorum, as during a clone, has not stalled.
   server.is_stalled =
       std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS;
+  server.is_disk_full = directory_.is_disk_full();
+  verifier_.record_copy_number(server.copy_number);
   server.is_verified = verifier_.get_state().is_verified;
   runner_->update_election([&](Election& election) { election.record_server_state(server); });
   {
@@ -153,15 +155,16 @@ void Supervisor::report_state(const ExecutorState& state) {
     executor_state_ = state;
     executor_state_.server = server;
   }
-  const auto [own, peers] = runner_->update_election(
-      [](const Election& election) { return std::pair(election.get_status(), election.list_live_peers()); });
+  const ElectionStatus own = runner_->update_election(std::mem_fn(&Election::get_status));
+  const auto peers = runner_->update_election(std::mem_fn(&Election::list_live_peers));
   const bool is_primary = own.role == ElectionRole::primary;
   const bool is_following = state.order.kind == OrderKind::follow;
+  // The election mirrors only the members in this member's own list, so it must not wait for any other.
   const bool is_behind =
       is_following ? server.progress != OrderProgress::done || !own.is_caught_up || server.position.timeline != own.term
                    : !is_primary && std::ranges::any_of(peers, [&](const ElectionStatus& peer) {
                        return peer.is_running && peer.position > server.position &&
-                              std::ranges::count(peer.members.names, peer.name) > 0;
+                              std::ranges::count(own.members.names, peer.name) > 0;
                      });
   CopyStatus copy_status = server.is_running && !is_behind ? CopyStatus::comparable : CopyStatus::behind;
   if (server.is_empty || (copy_status == CopyStatus::behind && state.is_unable_to_catch_up))

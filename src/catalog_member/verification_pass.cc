@@ -5,11 +5,13 @@
 #include <algorithm>
 
 #include "catalog/connection.h"
+#include "common/clock.h"
 
 namespace fta::catalog_member {
 namespace {
 
-// Each comparable member starts as `agrees`. Standbys come first, to spare the primary.
+// Each comparable member starts as `agrees`. Standbys come first, to spare the primary. They start after this member's
+// name, so that simultaneous passes have different witnesses.
 std::vector<PeerEvidence> list_peers(const PassPlan& plan) {
   std::vector<PeerEvidence> peers;
   for (const auto& [name, parameters] : plan.members) {
@@ -22,8 +24,12 @@ std::vector<PeerEvidence> list_peers(const PassPlan& plan) {
     PeerEvidence peer{name, state.origin, state.is_verified};
     if (state.copy_status == CopyStatus::comparable) peer.result = PeerResult::agrees;
     if (state.copy_status == CopyStatus::absent || !state.damage.empty()) peer.result = PeerResult::no_copy;
-    peers.insert(state.is_primary ? peers.end() : peers.begin(), peer);
+    peers.push_back(peer);
   }
+  std::ranges::stable_sort(peers, {}, [&](const PeerEvidence& peer) {
+    return std::pair(plan.peer_states.contains(peer.name) && plan.peer_states.at(peer.name).is_primary,
+                     peer.name < plan.name);
+  });
   return peers;
 }
 
@@ -58,6 +64,16 @@ Result<bool> is_damage_shared(const PassPlan& plan, const PassOptions& options, 
     is_running |= state.is_verified;
   }
   return is_running;
+}
+
+// Ends early if the witness stops answering. A query to a paused or unreachable member would wait for its long timeout.
+Result<Comparison> compare_with_witness(const PassPlan& plan, const std::string& name, const std::stop_token& stop) {
+  constexpr double kCheckIntervalS = 0.1;
+  std::stop_source comparison_stop;
+  const std::jthread monitor = run_periodically(kCheckIntervalS, [&](const auto&) {
+    if (stop.stop_requested() || !plan.is_answering(name)) comparison_stop.request_stop();
+  });
+  return compare_members(plan.members.at(plan.name), plan.members.at(name), plan.options, comparison_stop.get_token());
 }
 
 void compare_differing_peers(const PassPlan& plan, std::vector<PeerEvidence>& peers, const std::stop_token& stop) {
@@ -95,7 +111,7 @@ Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_
   for (const PeerEvidence& listed_peer : list_peers(plan)) {
     PeerEvidence& peer = peers.emplace_back(listed_peer);
     if (peer.result != PeerResult::agrees) continue;
-    const Result<Comparison> comparison = compare_members(own, plan.members.at(peer.name), plan.options, stop);
+    const Result<Comparison> comparison = compare_with_witness(plan, peer.name, stop);
     if (!comparison) {
       spdlog::info("the comparison with {} did not finish: {}", peer.name, comparison.error().message);
       peer.result = PeerResult::unknown;
@@ -108,6 +124,7 @@ Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_
       peer.result = PeerResult::differs;
       outcome.differing_members.push_back(peer.name);
       outcome.reason = fmt::format("it differs from {}: {}", peer.name, comparison->difference);
+      outcome.difference = comparison->difference;
       plan.on_difference(*comparison);
     } else if (peer.origin != plan.origin) {
       break;

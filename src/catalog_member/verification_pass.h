@@ -20,12 +20,14 @@ struct PassPlan {
   PassOptions options;
   // Called at each difference, because the comparisons that decide it can take long.
   std::function<void(const Comparison&)> on_difference;
+  std::function<bool(const std::string& name)> is_answering;  // Whether that member's supervisor still does.
 };
 
 struct PassOutcome {
   Verdict verdict = Verdict::undecided;  // Never sole_copy: such a copy is intact or damaged.
   std::string reason;                    // For `damaged` and `disputed`.
   std::string shared_damage;             // No clone could repair it, so it does not affect the verdict.
+  std::string difference;                // Comparison::difference of the last member that differs.
   bool is_independent = false;
   std::vector<std::string> differing_members;
 };

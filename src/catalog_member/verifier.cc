@@ -13,14 +13,10 @@ namespace {
 constexpr double kUnverifiedPollIntervalS = 0.1;
 constexpr double kVerifiedPollIntervalS = 1;
 constexpr double kMinRepeatDelayS = 3;  // After a pass with a verdict. It is at least as long as that pass was.
+constexpr int kMaxMissedPollCount = 2;  // Then a member is no longer used as a witness.
 constexpr int kAlarmFailureCount = 10;
 constexpr PassOptions kPeriodicPass{.thread_count = 1, .duty_cycle = 0.05};
 constexpr PassOptions kUrgentPass{.thread_count = 2};
-
-// Removes the name of the other member.
-std::string get_difference(const std::string& reason) {
-  return reason.starts_with("it differs from") ? reason.substr(reason.find_first_of(":,")) : "";
-}
 
 }  // namespace
 
@@ -37,7 +33,7 @@ Verifier::Verifier(VerifierOptions options)
 VerificationState Verifier::get_state() const {
   const std::lock_guard lock(mutex_);
   // After a clone or a rewind, state_ describes the previous copy until plan_pass has adopted the new one.
-  if (read_copy_origin(options_.data_directory).owner != options_.name || state_.origin.empty()) {
+  if (!is_origin_known_) {
     return {state_.copy_status == CopyStatus::absent ? CopyStatus::absent : CopyStatus::behind};
   }
   VerificationState state = state_;
@@ -55,18 +51,27 @@ void Verifier::set_situation(CopyStatus copy_status, bool is_primary, bool has_p
   if (has_primary) ignores_absent_members_ = false;
 }
 
+void Verifier::record_copy_number(int64_t copy_number) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(copy_number_, copy_number) == copy_number) return;
+  is_origin_known_ = false;
+  verified_at_s_.reset();
+  state_.copy_status = CopyStatus::absent;
+}
+
 void Verifier::request_pass() {
   const std::lock_guard lock(mutex_);
   is_pass_requested_ = true;
   periodic_pass_stop_.request_stop();
 }
 
-void Verifier::record_damage(const std::string& damage) {
+void Verifier::record_damage(const std::string& damage, const std::string& difference) {
   const std::lock_guard lock(mutex_);
   periodic_pass_at_s_ = get_monotonic_s() + options_.interval_s;
   damaged_at_s_ = get_monotonic_s();
   if (!state_.damage.empty()) return;
   state_.damage = damage;
+  damage_difference_ = difference;
   state_.dispute.clear();
   state_.differing_members.clear();
   spdlog::error("{}", describe_finding(state_));
@@ -104,6 +109,9 @@ void Verifier::watch_peers() {
   }
   std::unique_lock lock(mutex_);
   peer_states_ = states;
+  for (const auto& [name, parameters] : options_.get_members()) {
+    missed_poll_counts_[name] = states.contains(name) ? 0 : missed_poll_counts_[name] + 1;
+  }
   const DisputedIds disputed_ids = disputed_ids_;
   lock.unlock();
   if (!own.is_primary) {
@@ -119,7 +127,7 @@ std::optional<PassPlan> Verifier::plan_pass() {
   CopyOrigin record = read_copy_origin(options_.data_directory);
   if (record.owner != options_.name) {
     const bool is_rewound = record.owner.empty();  // A rewind keeps most pages, so a verdict of damage still holds.
-    if (!is_rewound) replaced_difference_ = get_difference(state_.damage);
+    if (!is_rewound) replaced_difference_ = state_.damage.empty() ? "" : damage_difference_;
     state_ = {
         .copy_status = state_.copy_status, .is_primary = state_.is_primary, .damage = is_rewound ? state_.damage : ""};
     verified_at_s_.reset();
@@ -129,6 +137,7 @@ std::optional<PassPlan> Verifier::plan_pass() {
     if (!write_copy_origin(options_.data_directory, record)) return {};
   }
   state_.origin = record.origin;
+  is_origin_known_ = true;
   PassPlan plan{options_.name,           state_.origin, options_.get_members(), peer_states_,
                 ignores_absent_members_, has_primary_,  has_shared_damage_};
   // A damaged copy that cannot be replaced yet keeps its periodic passes, because a repair on the primary can heal it.
@@ -153,6 +162,10 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
     disputed_ids_.file_ids.insert(comparison.file_ids.begin(), comparison.file_ids.end());
     disputed_ids_.tape_ids.insert(comparison.tape_ids.begin(), comparison.tape_ids.end());
   };
+  plan->is_answering = [this](const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    return missed_poll_counts_[name] < kMaxMissedPollCount;
+  };
   // Only this thread assigns periodic_pass_stop_.
   std::stop_source pass_stop = periodic_pass_stop_.stop_possible() ? periodic_pass_stop_ : std::stop_source();
   const std::stop_callback forward_stop(stop, [&] { pass_stop.request_stop(); });
@@ -162,10 +175,11 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
   if (!outcome) {
     record_failure(outcome.error());
     sleep_for(kVerifiedPollIntervalS, stop);
-  } else if (outcome->verdict == Verdict::damaged && is_repeated_difference(outcome->reason)) {
-    record_outcome({.verdict = Verdict::intact, .shared_damage = outcome->reason}, started_at_s);
+  } else if (outcome->verdict == Verdict::damaged && is_repeated_difference(outcome->difference)) {
+    record_outcome({.verdict = Verdict::intact, .shared_damage = outcome->reason, .difference = outcome->difference},
+                   started_at_s);
   } else if (outcome->verdict == Verdict::damaged) {
-    record_damage(outcome->reason);
+    record_damage(outcome->reason, outcome->difference);
   } else {
     record_outcome(*outcome, started_at_s);
   }
@@ -173,14 +187,12 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
 
 // Damage that all members share can show different rows on a primary, which trusts a page's all-visible flag. Each
 // clone would then be discarded in turn as soon as it led.
-bool Verifier::is_repeated_difference(const std::string& reason) const {
+bool Verifier::is_repeated_difference(const std::string& difference) const {
   const std::lock_guard lock(mutex_);
-  return state_.is_primary && !replaced_difference_.empty() && replaced_difference_ == get_difference(reason);
+  return state_.is_primary && !replaced_difference_.empty() && replaced_difference_ == difference;
 }
 
 void Verifier::record_failure(const Error& error) {
-  // The other members' failures are not errors of a pass, so this is the member's own database.
-  if (error.message.find("database \"fta\" does not exist") != std::string::npos) return record_damage(error.message);
   spdlog::info("the verification did not finish: {}", error.message);
   const std::lock_guard lock(mutex_);
   is_pass_requested_ = true;
@@ -189,7 +201,7 @@ void Verifier::record_failure(const Error& error) {
 
 void Verifier::record_outcome(const PassOutcome& outcome, double started_at_s) {
   const std::lock_guard lock(mutex_);
-  if (read_copy_origin(options_.data_directory).owner != options_.name || damaged_at_s_ >= started_at_s) return;
+  if (!is_origin_known_ || damaged_at_s_ >= started_at_s) return;
   failed_pass_count_ = 0;
   has_shared_damage_ = !outcome.shared_damage.empty();
   state_.warning =
@@ -209,7 +221,7 @@ void Verifier::record_outcome(const PassOutcome& outcome, double started_at_s) {
   if (!verified_at_s_) spdlog::info("verified this copy of the catalog in {:.1f} s", duration_s);
   verified_at_s_ = started_at_s;
   state_.dispute.clear();
-  if (get_difference(outcome.shared_damage).empty()) disputed_ids_ = {};
+  if (outcome.shared_damage.empty() || outcome.difference.empty()) disputed_ids_ = {};
   if (outcome.is_independent && state_.origin != options_.name &&
       write_copy_origin(options_.data_directory, {options_.name, options_.name})) {
     state_.origin = options_.name;

@@ -29,8 +29,11 @@ class Verifier {
 
   // Without a primary, nothing else uses the members, and a pass takes all cores.
   void set_situation(CopyStatus copy_status, bool is_primary, bool has_primary);
+  // A new ServerState::copy_number ends the verification of the previous copy.
+  void record_copy_number(int64_t copy_number);
   void request_pass();
-  void record_damage(const std::string& damage);
+  // `difference` is set if a comparison has found the damage.
+  void record_damage(const std::string& damage, const std::string& difference = "");
 
   // An operator's decision that the copy of `name` is correct.
   void trust_member(const std::string& name);
@@ -43,7 +46,7 @@ class Verifier {
   void watch_peers();
   void verify_if_due(const std::stop_token& stop);
   std::optional<PassPlan> plan_pass();
-  bool is_repeated_difference(const std::string& reason) const;
+  bool is_repeated_difference(const std::string& difference) const;
   void record_failure(const Error& error);
   void record_outcome(const PassOutcome& outcome, double started_at_s);
 
@@ -55,11 +58,15 @@ class Verifier {
   PeerStates peer_states_;
   DisputedIds disputed_ids_;
   std::optional<double> verified_at_s_;
+  std::map<std::string, int64_t> missed_poll_counts_;  // In a row, by member.
+  std::string damage_difference_;                      // That belongs to state_.damage.
   std::string replaced_difference_;  // How the previous copy differed from the others, if it was cloned for that.
   double damaged_at_s_ = 0;
   int failed_pass_count_ = 0;
   double periodic_pass_at_s_ = 0;
   double earliest_pass_at_s_ = 0;
+  int64_t copy_number_ = 0;
+  bool is_origin_known_ = false;
   bool has_primary_ = false;
   bool has_shared_damage_ = false;
   bool is_pass_requested_ = false;

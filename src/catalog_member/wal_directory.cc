@@ -80,9 +80,8 @@ Result<bool> is_incomplete_fork_segment(const std::filesystem::path& directory, 
   if (!std::filesystem::exists(history_path)) return false;
   const std::vector<WalPosition> forks = parse_timeline_history(FTA_TRY(read_file(history_path)));
   if (forks.empty()) return false;
-  const uint64_t parent_timeline = forks.back().timeline;
   const uint64_t fork_lsn = forks.back().lsn;
-  const std::string parent_name = format_segment_name(parent_timeline, fork_lsn);
+  const std::string parent_name = format_segment_name(forks.back().timeline, forks.back().lsn);
   if (parent_name.substr(kTimelineLength) != name.substr(kTimelineLength) ||
       !std::filesystem::exists(directory / parent_name)) {
     return false;
@@ -114,24 +113,6 @@ Result<std::vector<std::string>> list_unreached_timeline_files(const std::filesy
 
 }  // namespace
 
-std::string format_history_name(int64_t timeline) { return fmt::format("{:08X}.history", timeline); }
-
-std::string format_segment_name(uint64_t timeline, uint64_t lsn) {
-  return fmt::format("{:08X}{:08X}{:08X}", timeline, lsn >> 32, (lsn & 0xffffffff) / kSegmentBytes);
-}
-
-std::vector<WalPosition> parse_timeline_history(const std::string& text) {
-  std::vector<WalPosition> forks;
-  std::istringstream history(text);
-  for (std::string line; std::getline(history, line);) {
-    int64_t timeline = 0, high = 0, low = 0;
-    char separator = 0;
-    if (std::istringstream(line) >> timeline >> std::hex >> high >> separator >> low)
-      forks.push_back({timeline, high << 32 | low});
-  }
-  return forks;
-}
-
 int64_t find_newest_timeline(const std::filesystem::path& wal_directory) {
   const auto names = list_names(wal_directory, is_history_name);
   return names.empty() ? 1 : parse_timeline(*names.begin());
@@ -148,16 +129,17 @@ Status remove_timelines_after(const std::filesystem::path& wal_directory, int64_
 
 Status create_timeline_histories(const std::filesystem::path& wal_directory, int64_t timeline, int64_t next_timeline) {
   std::vector<WalPosition> forks;
-  if (timeline > 1) forks = parse_timeline_history(FTA_TRY(read_file(wal_directory / format_history_name(timeline))));
+  if (timeline > 1)
+    forks = parse_timeline_history(FTA_TRY(read_file(wal_directory / TimelineHistory::format_name(timeline))));
   std::string text;
   for (const WalPosition& fork : forks) {
-    const std::filesystem::path path = wal_directory / format_history_name(fork.timeline);
+    const std::filesystem::path path = wal_directory / TimelineHistory::format_name(fork.timeline);
     if (fork.timeline > 1 && !std::filesystem::exists(path)) FTA_TRY(replace_file(path, text));
     text += fmt::format("{}\t{:X}/{:X}\tpromotion\n", fork.timeline, fork.lsn >> 32, fork.lsn & 0xffffffff);
   }
   // The other timelines are no ancestors, and get an empty file. The promotion syncs the directory.
   for (int64_t skipped = 2; skipped < next_timeline; ++skipped) {
-    FTA_TRY(File::open(wal_directory / format_history_name(skipped), O_RDONLY | O_CREAT));
+    FTA_TRY(File::open(wal_directory / TimelineHistory::format_name(skipped), O_RDONLY | O_CREAT));
   }
   return {};
 }

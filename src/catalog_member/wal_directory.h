@@ -3,18 +3,9 @@
 
 #include <filesystem>
 
-#include "catalog_member/election_types.h"
-#include "common/result.h"
+#include "catalog_member/wal_files.h"
 
 namespace fta::catalog_member {
-
-constexpr uint64_t kSegmentBytes = 16 << 20;
-
-std::string format_history_name(int64_t timeline);
-std::string format_segment_name(uint64_t timeline, uint64_t lsn);
-
-// Returns where a timeline left each of its ancestors, from the content of its history file.
-std::vector<WalPosition> parse_timeline_history(const std::string& text);
 
 // Returns the highest timeline that has a history file, or 1.
 int64_t find_newest_timeline(const std::filesystem::path& wal_directory);

@@ -9,20 +9,18 @@ namespace fs = std::filesystem;
 
 Result<std::vector<std::string>> list_wal_files_after(const fs::path& wal_directory, const WalPosition& position) {
   const WalPosition end = FTA_TRY(find_wal_end(wal_directory));
-  const UpstreamHistory history{
-      end.timeline, parse_timeline_history(read_file(wal_directory / format_history_name(end.timeline)).value_or(""))};
+  const std::string history_text = read_file(wal_directory / TimelineHistory::format_name(end.timeline)).value_or("");
+  const UpstreamHistory history{end.timeline, parse_timeline_history(history_text)};
   if (end <= position || !history.contains_position(position)) {
     return make_error(ErrorCode::unavailable, "its WAL does not continue at timeline {}, LSN {:X}", position.timeline,
                       position.lsn);
   }
   std::vector<std::string> names;
   for (int64_t timeline = position.timeline + 1; timeline <= end.timeline; ++timeline)
-    names.push_back(format_history_name(timeline));
-  constexpr auto kLength = static_cast<int64_t>(kSegmentBytes);
-  for (int64_t start_lsn = position.lsn - position.lsn % kLength; start_lsn < end.lsn; start_lsn += kLength) {
-    // A timeline's first segment repeats its parent's, so the last timeline in a segment has all of it.
-    const auto fork = std::ranges::lower_bound(history.forks, start_lsn + kLength, {}, &WalPosition::lsn);
-    names.push_back(format_segment_name(fork == history.forks.end() ? end.timeline : fork->timeline, start_lsn));
+    names.push_back(TimelineHistory::format_name(timeline));
+  const TimelineHistory timelines(end.timeline, history_text);
+  for (int64_t index = position.lsn / kSegmentBytes; index <= get_last_segment_index(end.lsn); ++index) {
+    names.push_back(timelines.get_segment(index).format_name());
   }
   return names;
 }

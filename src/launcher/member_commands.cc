@@ -24,6 +24,27 @@ Status command_member(const std::filesystem::path& directory, const std::string&
 
 }  // namespace
 
+Status check_retained_members(const ClusterConfig& config, const std::vector<NodeConfig>& previous_members,
+                              const auth::Secrets& secrets) {
+  Members members(config, secrets);
+  const std::vector<NodeConfig> listed = members.get_nodes();
+  if (to_json(listed) == to_json(previous_members)) return {};
+  std::map<std::string, MemberState> states = members.get_states();
+  members.set_nodes(previous_members);
+  states.merge(members.get_states());
+  for (const auto& [name, state] : states) {
+    const size_t retained_count = std::ranges::count_if(listed, [&names = state.member_names](const NodeConfig& node) {
+      return std::ranges::count(names, node.name) > 0;
+    });
+    if (!state.is_current || retained_count > state.member_names.size() / 2) continue;
+    return make_error(
+        ErrorCode::invalid_argument,
+        "the inventory keeps {} of the catalog members {}, and must keep a majority; replace them in steps",
+        retained_count, fmt::join(state.member_names, ", "));
+  }
+  return {};
+}
+
 Status switch_primary(const std::filesystem::path& directory, const std::string& name) {
   return command_member(directory, name, [&](const Members& members, const NodeConfig& node) -> Status {
     MemberState state = FTA_TRY(members.call<MemberState>(node, "/switchover"));

@@ -3,9 +3,15 @@
 
 #include <filesystem>
 
-#include "common/result.h"
+#include "auth/secrets.h"
+#include "common/config.h"
 
 namespace fta::launcher {
+
+// Fails if `config` lists no majority of a running catalog's members. It asks the listed members and
+// `previous_members`.
+Status check_retained_members(const ClusterConfig& config, const std::vector<NodeConfig>& previous_members,
+                              const auth::Secrets& secrets);
 
 // Makes `name` the primary, and returns once it has committed. Fails with the reason if it may not lead.
 Status switch_primary(const std::filesystem::path& directory, const std::string& name);

@@ -28,6 +28,7 @@ Status restore_catalog(const fs::path& directory, const std::string& name,
                                                                 host.get_config().settings.postgresql_bin_directory));
   FTA_TRY(run_child({FTA_TRY(find_program("sync")), "--file-system", staging}));
   FTA_TRY(remove_file(fs::path(node.data_directory) / catalog_member::Postgresql::kChangeMarker));
+  fs::remove_all(fs::path(node.data_directory) / catalog_member::Postgresql::kFallbackDirectory);
   FTA_TRY(rename_file(staging, destination));
   fmt::print("Restored {} from {}. It replays the WAL when it starts.\n", name, base.string());
   return sync_directory(node.data_directory);

@@ -14,6 +14,7 @@
 #include "launcher/config_files.h"
 #include "launcher/credentials.h"
 #include "launcher/host.h"
+#include "launcher/member_commands.h"
 #include "launcher/ports.h"
 #include "launcher/setting_changes.h"
 #include "launcher/topology.h"
@@ -321,6 +322,10 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
   auth::Secrets secrets = FTA_TRY(auth::read_secrets(plan.config.secrets_directory));
   plan.config.cluster_id = secrets.cluster_id;
   plan.config.catalog_password = secrets.catalog_password;
+  if (!is_local) {
+    const ClusterConfig previous = read_cluster_config(plan.directory).value_or(ClusterConfig());
+    FTA_TRY(check_retained_members(plan.config, select_nodes(previous.nodes, Role::catalog), secrets));
+  }
   const auto ports = is_local ? FTA_TRY(assign_ports(plan)) : nullptr;
   // The nodes that are down must start even while an edit waits for this machine's restart.
   auto previous = Host::open(plan.directory);

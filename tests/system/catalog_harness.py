@@ -14,6 +14,7 @@ import psycopg2
 import pytest
 
 import harness
+import page_damage
 from harness import wait_until
 
 MEMBERS = ["catalog-0", "catalog-1", "catalog-2"]
@@ -52,14 +53,14 @@ class Catalog(harness.Cluster):
         with contextlib.closing(self.connect_to_catalog(name, user="postgres", password=password)) as connection:
             connection.cursor().execute(sql)
 
-    def wait_for_replay(self, standby):
-        (lsn,), = self.query_catalog("SELECT pg_current_wal_flush_lsn()")
-        wait_until(lambda: self.query_catalog("SELECT pg_last_wal_replay_lsn() >= %s", lsn, name=standby)[0][0])
+    def get_member(self, name=None):
+        return page_damage.load_member(self.directory, name or self.wait_for_leader("catalog"))
 
-    def write_checkpoints(self, standby):
-        self.query_as_superuser("CHECKPOINT")
-        self.wait_for_replay(standby)
-        self.query_as_superuser("CHECKPOINT", standby)
+    def wait_for_replay(self, standby):
+        page_damage.wait_for_replay(self.get_member(), self.get_member(standby))
+
+    def write_checkpoints(self, name):
+        page_damage.write_checkpoint(self.get_member(), self.get_member(name))
 
     def try_insert(self, name=None):
         row_id = next(self.next_ids)

@@ -266,7 +266,7 @@ def test_operator_can_force_a_promotion_without_a_lost_member(catalog):
     primary, standby, other = catalog.get_roles()
     catalog.kill_all()
     catalog.start(standby, other)
-    wait_until(lambda: any("waiting for 2 other" in node["detail"] for node in catalog.get_nodes("catalog", True)))
+    wait_until(lambda: sum("waiting for 2 other" in node["detail"] for node in catalog.get_nodes("catalog", True)) == 2)
     for name in (standby, other):
         catalog.run_fta("cluster", "force-promotion", name)
     catalog.check_rows()

@@ -12,7 +12,7 @@ import pytest
 
 from catalog_harness import MEMBERS, Catalog, signal_processes, start_catalog
 from harness import wait_until
-from page_damage import PAGE_BYTES, evict_shared_buffers, load_member, write_checkpoint
+from page_damage import PAGE_BYTES, evict_shared_buffers
 
 ROW_COUNT = 1000  # Five pages.
 
@@ -23,14 +23,6 @@ def archive(cluster):
     archive = Catalog(cluster.directory)
     archive.wait_until_redundant()
     return archive
-
-
-def get_member(cluster, name=None):
-    return load_member(cluster.directory, name or cluster.wait_for_leader("catalog"))
-
-
-def flush_member(cluster, name):
-    write_checkpoint(get_member(cluster), get_member(cluster, name))
 
 
 def write_files(cluster, directory, count):
@@ -60,12 +52,12 @@ def prepare_stale_page(catalog, name):
     """Returns a function that undoes a delete on member `name`. Only a comparison can reveal that."""
     catalog.query_catalog("CREATE TABLE public.unindexed WITH (autovacuum_enabled = off) AS SELECT 1 id")
     catalog.query_catalog("VACUUM FREEZE public.unindexed")  # A hint bit would send the stale page to the standbys.
-    flush_member(catalog, name)
-    page, = get_member(catalog, name).list_table_pages("public.unindexed")
+    catalog.write_checkpoints(name)
+    page, = catalog.get_member(name).list_table_pages("public.unindexed")
     content = page.read()
     catalog.query_catalog("DELETE FROM public.unindexed")
     assert count_stale_rows(catalog, None) == 0
-    flush_member(catalog, name)
+    catalog.write_checkpoints(name)
     return lambda: page.write(content)
 
 
@@ -85,15 +77,15 @@ def test_member_with_a_zeroed_page_is_cloned_before_it_leads(archive, table):
     archive.run_fta("drive", "down", "--all")
     contents = write_files(archive, "/first", 300)
     name = archive.get_roles()[2]
-    flush_member(archive, name)
-    page = get_member(archive, name).list_table_pages(table, "ctid > '(1,0)'")[0]
+    archive.write_checkpoints(name)
+    page = archive.get_member(name).list_table_pages(table, "ctid > '(1,0)'")[0]
     archive.query_as_superuser("VACUUM FREEZE")  # No later hint bit sends the intact page again.
-    flush_member(archive, name)
+    archive.write_checkpoints(name)
     archive.kill(name)
     page.fill_with_zeros()
     archive.start(name)
     archive.make_primary(name)
-    archive.query_as_superuser("VACUUM")
+    archive.query_as_superuser("VACUUM", name)
     contents |= write_files(archive, "/second", 600)
     check_files(archive, contents)
 
@@ -102,12 +94,12 @@ def test_member_with_a_page_from_before_a_move_does_not_erase_the_moved_files(ar
     contents = write_files(archive, "/incoming/run", 10)
     archive.wait_until_archived(list(contents))
     name = archive.get_roles()[2]
-    flush_member(archive, name)
-    page, = get_member(archive, name).list_table_pages("entries")
+    archive.write_checkpoints(name)
+    page, = archive.get_member(name).list_table_pages("entries")
     stale_content = page.read()
     assert archive.request("MOVE", "/incoming/run", headers={"Destination": "/run"}).ok
     archive.query_as_superuser("VACUUM FREEZE")
-    flush_member(archive, name)
+    archive.write_checkpoints(name)
     archive.kill(name)
     page.write(stale_content)
     archive.start(name)
@@ -120,12 +112,12 @@ def test_member_with_a_page_from_before_a_move_does_not_erase_the_moved_files(ar
 def test_member_with_a_cleared_commit_bit_is_cloned_before_it_leads(catalog):
     name = catalog.get_roles()[2]
     fill_probe_table(catalog)
-    flush_member(catalog, name)
+    catalog.write_checkpoints(name)
     (transaction_id,), = catalog.query_catalog("INSERT INTO public.probe VALUES (-5000) RETURNING xmin::text::bigint")
     catalog.acknowledged_ids.add(-5000)
-    flush_member(catalog, name)
+    catalog.write_checkpoints(name)
     catalog.kill(name)
-    get_member(catalog, name).locate_commit_bit(transaction_id).clear()
+    catalog.get_member(name).locate_commit_bit(transaction_id).clear()
     catalog.start(name)
     catalog.make_primary(name)
     catalog.check_rows()
@@ -136,10 +128,10 @@ def test_member_with_a_truncated_table_is_cloned_before_it_leads(catalog, trunca
     """The replay of the last row restores the file's length, with zeros."""
     name = catalog.get_roles()[2]
     fill_probe_table(catalog)
-    flush_member(catalog, name)
+    catalog.write_checkpoints(name)
     catalog.insert_rows(1)
     catalog.wait_for_replay(name)
-    path = get_member(catalog, name).find_relation_path("public.probe")
+    path = catalog.get_member(name).find_relation_path("public.probe")
     catalog.kill(name)
     os.truncate(path, truncated_length)
     catalog.start(name)
@@ -150,8 +142,8 @@ def test_member_with_a_truncated_table_is_cloned_before_it_leads(catalog, trunca
 def test_no_member_leads_if_all_have_a_truncated_table(catalog):
     fill_probe_table(catalog)
     for name in MEMBERS:
-        flush_member(catalog, name)
-    paths = [get_member(catalog, name).find_relation_path("public.probe") for name in MEMBERS]
+        catalog.write_checkpoints(name)
+    paths = [catalog.get_member(name).find_relation_path("public.probe") for name in MEMBERS]
     catalog.kill_all()
     for path in paths:
         os.truncate(path, PAGE_BYTES)
@@ -193,7 +185,7 @@ def test_rewind_does_not_look_like_damage(catalog):
     primary, *standbys = catalog.get_roles()
     fill_probe_table(catalog)
     receiver_pids = signal_processes(catalog, standbys, "walreceiver", signal.SIGSTOP)
-    get_member(catalog, primary).query(f"INSERT INTO public.probe SELECT generate_series(-20000, {-ROW_COUNT - 1})")
+    catalog.get_member(primary).query(f"INSERT INTO public.probe SELECT generate_series(-20000, {-ROW_COUNT - 1})")
     catalog.kill(primary)
     for pid in receiver_pids:
         os.kill(pid, signal.SIGKILL)
@@ -212,10 +204,10 @@ def test_primary_that_reads_a_changed_byte_steps_down_and_is_cloned(archive):
     contents = write_files(archive, "/data", 300)
     archive.wait_until_archived(list(contents))
     name = archive.wait_for_leader("catalog")
-    member = get_member(archive, name)
+    member = archive.get_member(name)
     page = member.list_table_pages("files")[0]
     archive.query_as_superuser("VACUUM FREEZE ANALYZE")
-    flush_member(archive, name)
+    archive.write_checkpoints(name)
     evict_shared_buffers(member, member)
     page.change_byte()
     for path in contents:
@@ -232,7 +224,7 @@ def test_damaged_member_with_the_most_wal_supplies_it_but_does_not_lead_after_a_
     primary = catalog.wait_for_leader("catalog")
     damage_page = prepare_stale_page(catalog, primary)
     catalog.kill(*(set(MEMBERS) - {primary}))
-    get_member(catalog, primary).query("INSERT INTO public.probe VALUES (-1)")
+    catalog.get_member(primary).query("INSERT INTO public.probe VALUES (-1)")
     catalog.kill(primary)
     damage_page()
     catalog.start(*MEMBERS)
@@ -247,13 +239,13 @@ def test_forked_member_is_rewound_to_decide_a_dispute_at_a_cold_start(catalog):
     forked, *others = catalog.get_roles()
     damage_page = prepare_stale_page(catalog, others[1])
     receiver_pids = signal_processes(catalog, others, "walreceiver", signal.SIGSTOP)
-    get_member(catalog, forked).query("INSERT INTO public.probe VALUES (-1)")
+    catalog.get_member(forked).query("INSERT INTO public.probe VALUES (-1)")
     catalog.kill(forked)
     for pid in receiver_pids:
         os.kill(pid, signal.SIGKILL)
     catalog.check_rows()
     for name in others:
-        flush_member(catalog, name)
+        catalog.write_checkpoints(name)
     catalog.kill_all()
     damage_page()
     catalog.start(*MEMBERS)
@@ -268,7 +260,7 @@ def test_periodic_pass_finds_damage_under_a_running_member(make_cluster, role_in
     wait_until_independent(catalog)
     name = catalog.get_roles()[role_index]
     damage_page = prepare_stale_page(catalog, name)
-    primary, member = get_member(catalog), get_member(catalog, name)
+    primary, member = catalog.get_member(), catalog.get_member(name)
     damage_page()
 
     def is_discarded():
@@ -291,7 +283,7 @@ def test_two_differing_members_keep_their_copies_until_the_dispute_is_decided(ar
     damage_page()
 
     def is_damage_visible():
-        evict_shared_buffers(get_member(archive, primary), get_member(archive, name))
+        evict_shared_buffers(archive.get_member(primary), archive.get_member(name))
         return count_stale_rows(archive, name) == 1
     wait_until(is_damage_visible)
     wait_until(lambda: sum("trust-member" in alarm for alarm in list_alarms(archive)) == 2, 180, interval_s=1)

@@ -136,7 +136,6 @@ def test_differing_rows_name_their_files_and_tapes(members):
     assert result["file_ids"] == primary.query(
         f"SELECT file_id {segments} UNION SELECT entry_id FROM entries WHERE ctid > '(20,0)' AND ctid < '(21,0)' "
         "ORDER BY 1")
-    assert not result["is_truncated"]
 
 
 @pytest.mark.parametrize("relation", ["pg_class", "pg_attribute", "pg_proc", "pg_type", "pg_index", "pg_namespace",

@@ -34,6 +34,10 @@ def test_member_is_replaced_at_a_new_address_without_a_failed_request(make_clust
         "host0", "host1", f"host2-{addresses[2]}", f"host{new_index}-{addresses[3]}"))
     for index in range(3):
         start_host(directory, index, *["--wait"] * (index == 2))
+    inventory = (directory / "inventory.toml").read_text()
+    (directory / "minority.toml").write_text(inventory.replace("host1", "host4").replace("host2", "host5"))
+    refusal = run_fta("cluster", "up", "--inventory", directory / "minority.toml", "--host", "host5", check=False)
+    assert "must keep a majority" in refusal.stderr
     timeline = Catalog(first.directory).get_timeline()
     statuses, is_done = [], threading.Event()
 

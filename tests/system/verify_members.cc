@@ -31,7 +31,6 @@ Result<json::object> run_request(std::string_view text) {
                       {"difference", result.difference},
                       {"file_ids", to_json(result.file_ids)},
                       {"tape_ids", to_json(result.tape_ids)},
-                      {"is_truncated", result.is_truncated},
                       {"row_count", result.row_count}};
 }
 

@@ -1,4 +1,4 @@
--- Files and tapes whose records cannot be trusted, so that nothing of them is destroyed. See dispute_operations.h.
+-- Files and tapes whose records cannot be trusted, so that nothing of them is destroyed. See set_disputes.
 
 -- Each returns one row. The planner inlines them in a FROM clause.
 CREATE FUNCTION select_file_dispute(id bigint) RETURNS TABLE (is_disputed boolean) LANGUAGE sql STABLE
@@ -41,6 +41,9 @@ CREATE TRIGGER on_insert AFTER INSERT ON disputed_tapes REFERENCING NEW TABLE ch
 CREATE TRIGGER on_delete AFTER DELETE ON disputed_tapes REFERENCING OLD TABLE changed_rows
   EXECUTE FUNCTION record_dispute_change();
 
+-- Replaces the `file_ids` and `tape_ids` that `source` disputes (R10); the ids need no rows. A disputed file is not
+-- purged, and none of its replicas is evicted or unlinked. A tape that is disputed, or holds a disputed file, is read
+-- but not written, erased, repacked or reclaimed. The status has an alarm for each source.
 CREATE FUNCTION set_disputes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   member_name text := request->>'source';

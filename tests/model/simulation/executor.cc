@@ -34,7 +34,7 @@ void Executor::accept_order(const catalog_member::Order& order, Server* upstream
   state_.progress = OrderProgress::pending;
 }
 
-std::optional<double> Executor::execute_step() {
+std::optional<double> Executor::execute_step(const catalog_member::Election& election) {
   switch (phase_) {
     case Phase::fencing:
       if (order_.kind == OrderKind::create && server_.wal.empty()) server_.wal = {history_.make_record(1)};
@@ -42,7 +42,9 @@ std::optional<double> Executor::execute_step() {
     case Phase::fenced:
       return upstream_ ? connect_upstream() : finish_order();
     case Phase::abandoning:
-      abandoned_position_ = state_.position;
+      previous_copy_.position = state_.position;
+      if (!server_.wal.empty()) previous_copy_.fallback = server_.wal;
+      if (election.is_held_by_others(state_.position)) previous_copy_.fallback.clear();
       server_.wal.clear();
       phase_ = Phase::copying;
       return kCopyS;
@@ -67,12 +69,17 @@ double Executor::fence_server() {
   if (server_.is_primary() || !server_.is_started()) {
     server_.kill_process();
     state_.is_running = false;
+    if (server_.wal.empty() && !previous_copy_.fallback.empty() && order_.kind == OrderKind::fence) {
+      ++state_.copy_number;
+      server_.wal = previous_copy_.fallback;
+    }
     if (!server_.wal.empty()) {
+      previous_copy_.fallback.clear();
       server_.start_standby();
       return kStartS;
     }
     state_.is_empty = true;
-    state_.position = abandoned_position_;
+    state_.position = previous_copy_.position;
     phase_ = Phase::fenced;
   } else if (server_.is_answering() && server_.has_upstream()) {
     server_.set_upstream(nullptr, 0);

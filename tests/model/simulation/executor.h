@@ -1,21 +1,27 @@
 // A model of catalog_member::OrderExecutor, which must be kept in step with it.
 #pragma once
 
+#include "catalog_member/election.h"
 #include "server.h"
 
 namespace fta::election_simulation {
 
+// What a member has on disk of the copy that it has last given up.
+struct PreviousCopy {
+  catalog_member::WalPosition position;
+  Wal fallback;
+};
+
 // Each step executes the order that was current when the previous step ended, however obsolete that has become.
 class Executor {
  public:
-  // `abandoned_position` is on disk, and is the end of the copy that the member has last given up.
-  Executor(Server& server, catalog_member::WalPosition& abandoned_position, History& history)
-      : server_(server), abandoned_position_(abandoned_position), history_(history) {}
+  Executor(Server& server, PreviousCopy& previous_copy, History& history)
+      : server_(server), previous_copy_(previous_copy), history_(history) {}
 
   // `upstream` is the server that `order` names, if any. A new order interrupts a rewind or a clone.
   void accept_order(const catalog_member::Order& order, Server* upstream);
   // Returns the typical time until the next step, or nothing if it only monitors the server from now on.
-  std::optional<double> execute_step();
+  std::optional<double> execute_step(const catalog_member::Election& election);
   // The copy is replaced by a clone when it next follows a primary.
   void mark_damaged() { is_damaged_ = true; }
 
@@ -35,7 +41,7 @@ class Executor {
   void refresh_state();
 
   Server& server_;
-  catalog_member::WalPosition& abandoned_position_;
+  PreviousCopy& previous_copy_;
   History& history_;
   catalog_member::Order order_;
   Server* upstream_ = nullptr;

@@ -23,7 +23,7 @@ void Member::start_supervisor() {
   if (state.members.term == 0) state.members.names = configured_names;
   const auto incarnation = static_cast<int64_t>(1 + environment_.draw_index(size_t{1} << 62));
   supervisor_ = std::make_unique<Supervisor>(Supervisor{Election(name_, incarnation, state, kElectionTimeoutS),
-                                                        Executor(server_, abandoned_position_, history_),
+                                                        Executor(server_, previous_copy_, history_),
                                                         history_.get_last_commits()});
   run_timer();
 }
@@ -45,7 +45,7 @@ void Member::revoke_verification(double duration_s) {
 void Member::replace_disk(const Disk& disk) {
   environment_.trace_event("{} gets a disk with term {} and {} records", name_, disk.state.term, disk.wal.size());
   saved_state_ = disk.state;
-  abandoned_position_ = disk.abandoned_position;
+  previous_copy_ = disk.previous_copy;
   server_.wal = disk.wal;
 }
 
@@ -151,7 +151,7 @@ void Member::save_state() {
 
 void Member::execute_step() {
   Executor& executor = supervisor_->executor;
-  std::optional<double> duration_s = executor.execute_step();
+  std::optional<double> duration_s = executor.execute_step(supervisor_->election);
   ServerState state = executor.get_state();
   supervisor_->is_verified &= !state.is_empty;
   state.is_verified = supervisor_->is_verified;

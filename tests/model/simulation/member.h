@@ -14,7 +14,7 @@ using ChangeHandler = std::function<void(Member&, const catalog_member::Election
 
 struct Disk {
   catalog_member::DurableState state;
-  catalog_member::WalPosition abandoned_position;
+  PreviousCopy previous_copy;
   Wal wal;
 };
 
@@ -37,7 +37,7 @@ class Member {
   void damage_copy() {
     if (is_up()) supervisor_->executor.mark_damaged();
   }
-  Disk copy_disk() const { return {saved_state_, abandoned_position_, server_.wal}; }
+  Disk copy_disk() const { return {saved_state_, previous_copy_, server_.wal}; }
   // The machine must be down.
   void replace_disk(const Disk& disk);
   // Calls `function` once the supervisor runs, and then advances the election. Does nothing if it is down.
@@ -88,7 +88,7 @@ class Member {
   Server server_;
   Process process_{environment_};
   catalog_member::DurableState saved_state_;
-  catalog_member::WalPosition abandoned_position_;
+  PreviousCopy previous_copy_;
   std::unique_ptr<Supervisor> supervisor_;
   catalog_member::ElectionStatus status_;
 };

@@ -27,11 +27,12 @@ MUTATIONS = {
     "ignore_positions": ("return report.position > server_.position;", "return false;"),
     "change_without_majority": ("if (holders.size() < get_majority()) return;", ""),
     "keep_stuck_candidate": ("!is_stuck &&", ""),
-    # These two change the model of the executor.
-    "forget_abandoned_position": ("state_.position = abandoned_position_;", "state_.position = {};"),
+    # These change the model of the executor.
+    "forget_abandoned_position": ("state_.position = previous_copy_.position;", "state_.position = {};"),
+    "keep_no_fallback": ("if (election.is_held_by_others(state_.position))", ""),
     "copy_from_standby": ("|| !upstream_->is_primary()", ""),
 }
-LIVENESS_MUTATIONS = {"keep_stuck_candidate"}
+LIVENESS_MUTATIONS = {"keep_stuck_candidate", "keep_no_fallback"}
 
 
 def compile_source(text: str, object_path: Path) -> Path:

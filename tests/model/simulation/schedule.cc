@@ -19,7 +19,6 @@ constexpr size_t kMaxMachineCount = 7;
 constexpr double kRecoveryTimeoutS = 90;  // Election timeouts can have grown to 9.6 s.
 constexpr double kPollIntervalS = 0.1;
 constexpr double kStableDurationS = 1;
-constexpr double kHaltCheckS = 30;
 constexpr double kForeverS = 1e6;
 
 // Selects changes of a member's status.
@@ -78,7 +77,6 @@ class Schedule {
   Member& draw_member();
   Member* find_primary();
   bool has_converged();
-  bool is_wal_missing();
 
   Environment environment_;
   History history_;
@@ -167,12 +165,9 @@ void Schedule::check_recovery() {
   double unconverged_at_s = environment_.get_time_s();
   wait_until("the recovery of all members", [&] {
     if (!has_converged()) unconverged_at_s = environment_.get_time_s();
-    return is_wal_missing() || (history_.get_newest_committed_id() > record_id &&
-                                environment_.get_time_s() > unconverged_at_s + kStableDurationS);
+    return history_.get_newest_committed_id() > record_id &&
+           environment_.get_time_s() > unconverged_at_s + kStableDurationS;
   });
-  if (has_converged()) return;
-  environment_.run_events(kHaltCheckS);
-  ++counts_[is_wal_missing() ? "halts for missing WAL" : "recoveries despite missing WAL"];
 }
 
 void Schedule::check_failover() {
@@ -383,18 +378,6 @@ bool Schedule::has_converged() {
            return status.is_caught_up && status.is_eligible && status.has_leader &&
                   status.members.names == inventory_ && status.term == primary->get_status().term &&
                   status.position.timeline == status.term;
-         });
-}
-
-// True if one member's disk is old, and another has given up a copy with WAL that no member has any more. That WAL can
-// hold acknowledged commits, so the election may wait for an operator.
-bool Schedule::is_wal_missing() {
-  return old_member_ && std::ranges::any_of(members_, [&](const auto& entry) {
-           const ElectionStatus& status = entry.second.get_status();
-           return status.is_empty && std::ranges::count(status.members.names, status.name) > 0 &&
-                  std::ranges::all_of(status.members.names, [&](const std::string& name) {
-                    return get_end_position(members_.at(name).get_server().wal) < status.position;
-                  });
          });
 }
 

@@ -1,4 +1,4 @@
-// PostgreSQL's WAL segments, timeline histories and backup manifests, as files.
+// PostgreSQL's WAL segments and timeline histories, as files. Members and backup nodes share it.
 #pragma once
 
 #include <filesystem>
@@ -6,14 +6,18 @@
 #include <optional>
 #include <vector>
 
+#include "catalog_member/election_types.h"
 #include "common/result.h"
 
-namespace fta::backup {
+namespace fta::catalog_member {
 
 constexpr int64_t kSegmentBytes = 16 << 20;
 
 // Returns the index of the segment that holds the last byte before `lsn`.
 constexpr int64_t get_last_segment_index(int64_t lsn) { return (lsn - 1) / kSegmentBytes; }
+
+// Parses the form "1/2A000028".
+int64_t parse_lsn(const std::string& text);
 
 struct Segment {
   int64_t index = 0;
@@ -24,6 +28,9 @@ struct Segment {
   auto operator<=>(const Segment&) const = default;
 };
 
+// Returns the name of the segment of `timeline` that holds `lsn`.
+std::string format_segment_name(int64_t timeline, int64_t lsn);
+
 struct SegmentFile {
   Segment segment;
   std::filesystem::path path;
@@ -32,6 +39,9 @@ struct SegmentFile {
 
 // Returns them in the order of Segment.
 std::vector<SegmentFile> list_segment_files(const std::filesystem::path& wal_directory);
+
+// Returns where a timeline left each of its ancestors, from the content of its history file.
+std::vector<WalPosition> parse_timeline_history(const std::string& text);
 
 // A timeline and its ancestors.
 class TimelineHistory {
@@ -63,14 +73,4 @@ class TimelineHistory {
 Segment find_first_incomplete_segment(const std::vector<SegmentFile>& files, const TimelineHistory& history,
                                       int64_t index);
 
-// The WAL without which a base backup is inconsistent.
-struct BaseRange {
-  int64_t timeline = 0;
-  int64_t start_lsn = 0;
-  int64_t end_lsn = 0;
-  auto operator<=>(const BaseRange&) const = default;
-};
-
-Result<BaseRange> read_base_range(const std::filesystem::path& base);
-
-}  // namespace fta::backup
+}  // namespace fta::catalog_member

@@ -1,14 +1,12 @@
-#include "backup/wal_files.h"
+#include "catalog_member/wal_files.h"
 
 #include <algorithm>
 #include <limits>
 #include <sstream>
 
-#include "catalog_member/wal_directory.h"
 #include "common/file.h"
-#include "common/json.h"
 
-namespace fta::backup {
+namespace fta::catalog_member {
 namespace {
 
 namespace fs = std::filesystem;
@@ -16,7 +14,8 @@ namespace fs = std::filesystem;
 constexpr size_t kNamePartLength = 8;  // A segment's name has three parts.
 constexpr int64_t kSegmentsPerNamePart = (int64_t{1} << 32) / kSegmentBytes;
 
-// Parses the form "1/2A000028".
+}  // namespace
+
 int64_t parse_lsn(const std::string& text) {
   int64_t high = 0;
   int64_t low = 0;
@@ -25,10 +24,23 @@ int64_t parse_lsn(const std::string& text) {
   return high << 32 | low;
 }
 
-}  // namespace
+std::vector<WalPosition> parse_timeline_history(const std::string& text) {
+  std::vector<WalPosition> forks;
+  std::istringstream history(text);
+  for (std::string line; std::getline(history, line);) {
+    int64_t timeline = 0;
+    std::string lsn;
+    if (std::istringstream(line) >> timeline >> lsn) forks.push_back({timeline, parse_lsn(lsn)});
+  }
+  return forks;
+}
 
 std::string Segment::format_name() const {
   return fmt::format("{:08X}{:08X}{:08X}", timeline, index / kSegmentsPerNamePart, index % kSegmentsPerNamePart);
+}
+
+std::string format_segment_name(int64_t timeline, int64_t lsn) {
+  return Segment{lsn / kSegmentBytes, timeline}.format_name();
 }
 
 std::vector<SegmentFile> list_segment_files(const fs::path& wal_directory) {
@@ -50,7 +62,7 @@ std::vector<SegmentFile> list_segment_files(const fs::path& wal_directory) {
 }
 
 TimelineHistory::TimelineHistory(int64_t timeline, const std::string& text) {
-  for (const catalog_member::WalPosition& fork : catalog_member::parse_timeline_history(text)) {
+  for (const WalPosition& fork : parse_timeline_history(text)) {
     if (fork.timeline < timeline) end_lsns_[fork.timeline] = fork.lsn;
   }
   end_lsns_[timeline] = std::numeric_limits<int64_t>::max();
@@ -88,17 +100,4 @@ Segment find_first_incomplete_segment(const std::vector<SegmentFile>& files, con
   return history.get_segment(index);
 }
 
-Result<BaseRange> read_base_range(const fs::path& base) {
-  const fs::path path = base / "backup_manifest";
-  const Result<json::value> manifest = parse_json(FTA_TRY(read_file(path)));
-  try {
-    const json::value& range = manifest.value().at("WAL-Ranges").at(0);  // A backup of a primary has one.
-    return BaseRange{.timeline = range.at("Timeline").as_int64(),
-                     .start_lsn = parse_lsn(std::string(range.at("Start-LSN").as_string())),
-                     .end_lsn = parse_lsn(std::string(range.at("End-LSN").as_string()))};
-  } catch (const std::exception&) {
-    return make_error(ErrorCode::corrupt, "{} has no valid WAL range", path.string());
-  }
-}
-
-}  // namespace fta::backup
+}  // namespace fta::catalog_member

@@ -1,0 +1,89 @@
+"""Rewinds and clones of a member's copy, and faults during them."""
+
+import json
+import os
+import signal
+
+from catalog_harness import MEMBERS, list_pids, signal_processes
+from harness import wait_until
+from test_catalog_stalls import corrupt_control_file, start_blocked_clone
+from test_catalog_verification import wait_until_independent
+
+
+def fork_primary(catalog):
+    """Kills the primary after a write that no standby has received. Returns its name."""
+    primary, *standbys = catalog.get_roles()
+    receiver_pids = signal_processes(catalog, standbys, "walreceiver", signal.SIGSTOP)
+    catalog.get_member(primary).query("INSERT INTO public.probe VALUES (-1)")
+    catalog.kill(primary)
+    for pid in receiver_pids:
+        os.kill(pid, signal.SIGKILL)
+    catalog.wait_for_leader("catalog", excluded_name=primary)
+    return primary
+
+
+def test_member_without_a_checkpoint_in_its_term_is_rewound_and_stays_independent(catalog):
+    wait_until_independent(catalog)
+    catalog.query_catalog("CREATE TABLE public.dirty_pages AS SELECT generate_series(1, 200000)")  # Slow checkpoints.
+    catalog.make_primary(catalog.get_roles()[1])
+    catalog.wait_until_redundant()
+    assert catalog.get_member().query("SELECT timeline_id FROM pg_control_checkpoint()")[0][0] < catalog.get_timeline()
+    name = fork_primary(catalog)
+    log_length = len(catalog.read_log(name))
+    catalog.start(name)
+    catalog.check_recovery()
+    assert -1 not in catalog.read_ids(name)
+    assert "cloning" not in catalog.read_log(name)[log_length:]
+    assert json.loads((catalog.get_data_directory(name) / "postgresql/fta_origin.json").read_text())["origin"] == name
+
+
+def test_old_disk_during_the_clone_of_the_other_holder_loses_no_commit(catalog):
+    primary, cloned, absent = catalog.get_roles()
+    catalog.copy_disk(primary)
+    catalog.kill(absent)
+    catalog.insert_rows(20)
+    # Only PostgreSQL is killed: a restarted supervisor would wait for the absent member.
+    signal_processes(catalog, [cloned], "run-catalog-member", signal.SIGSTOP)
+    signal_processes(catalog, [cloned], "checkpointer", signal.SIGKILL)
+    wait_until(lambda: not list_pids(catalog, cloned, "fta: startup"))
+    control_path = catalog.get_data_directory(cloned) / "postgresql/global/pg_control"
+    control_content = control_path.read_bytes()
+    corrupt_control_file(catalog, cloned)
+    signal_processes(catalog, [primary], "checkpointer", signal.SIGSTOP)  # Blocks the clone.
+    catalog.resume(cloned)
+    wait_until(lambda: not control_path.exists(), 120, "the removal of the copy")
+    catalog.kill(primary, cloned)
+    (catalog.get_data_directory(cloned) / "postgresql.fallback/global/pg_control").write_bytes(control_content)
+    catalog.replace_disk(primary, "old")
+    catalog.start(*MEMBERS)
+    catalog.check_recovery()
+
+
+def test_clone_is_repeated_if_its_source_restarts(catalog):
+    primary, name, _ = catalog.get_roles()
+    start_blocked_clone(catalog, name, primary)
+    catalog.insert_rows(5)
+    catalog.kill(primary)
+    catalog.start(primary)
+    catalog.check_recovery()
+
+
+def test_member_whose_database_is_hidden_is_cloned(catalog):
+    name = catalog.get_roles()[2]
+    catalog.query_as_superuser("VACUUM FREEZE")
+    catalog.write_checkpoints(name)
+    path = catalog.get_member(name).find_relation_path("pg_database")
+    catalog.kill(name)
+    path.write_bytes(bytes(path.stat().st_size))
+    catalog.start(name)
+    catalog.check_recovery()
+
+
+def test_catalog_commits_although_the_supervisor_of_its_primary_never_resumes(catalog):
+    primary, *standbys = catalog.get_roles()
+    signal_processes(catalog, [primary], "run-catalog-member", signal.SIGSTOP)
+    name = wait_until(lambda: next(filter(catalog.try_insert, standbys), None), description="a new primary")
+    catalog.insert_rows(20, name)
+    assert catalog.acknowledged_ids <= catalog.read_ids(name)
+    assert catalog.query_catalog("SELECT pid FROM pg_stat_replication WHERE state = 'streaming'", name=primary) == []
+    catalog.kill(primary)
