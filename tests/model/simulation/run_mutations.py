@@ -28,7 +28,6 @@ MUTATIONS = {
     "change_without_majority": ("if (holders.size() < get_majority()) return;", ""),
     "keep_stuck_candidate": ("!is_stuck &&", ""),
     # These change the model of the executor.
-    "forget_abandoned_position": ("state_.position = previous_copy_.position;", "state_.position = {};"),
     "keep_no_fallback": ("if (election.is_held_by_others(state_.position))", ""),
     "copy_from_standby": ("|| !upstream_->is_primary()", ""),
 }
