@@ -8,7 +8,7 @@ import threading
 import pytest
 
 from harness import ARCHIVED_LOCALITIES, check_problem, wait_until
-from test_tape_recovery import count_tapes_containing, flip_bit, get_copies, wait_until_no_mount
+from test_tape_recovery import count_tapes_containing, flip_bit, get_copies
 
 pytestmark = pytest.mark.settings(catalog_members=1, tape_capacity_bytes="1MB", tapes=60)
 
