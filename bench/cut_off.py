@@ -8,30 +8,17 @@ scheduler, and nftables.
 import argparse
 import contextlib
 import json
-import subprocess
 import time
 from pathlib import Path
 
 import psycopg2
 
+from firewall import drop_traffic
 from local_cluster import BIN_DIRECTORY, Cluster, wait_until
 
-TABLE_NAME = "fta_cut_off"
 TAKEOVER_S = 8
 CUT_OFF_S = 25
 MAX_CUT_DELAY_S = 0.5
-
-
-def drop_traffic(hosts: set[str], duration_s: float) -> None:
-    addresses = ", ".join(sorted(hosts))
-    subprocess.run(["nft", "-f", "-"], check=True, text=True, input=f"""table ip {TABLE_NAME} {{
-        chain input {{ type filter hook input priority 0; ip saddr {{ {addresses} }} drop; }}
-        chain output {{ type filter hook output priority 0; ip daddr {{ {addresses} }} drop; }}
-    }}""")
-    try:
-        time.sleep(duration_s)
-    finally:
-        subprocess.run(["nft", "delete", "table", "ip", TABLE_NAME], check=True)
 
 
 def main() -> None:

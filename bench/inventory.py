@@ -11,6 +11,11 @@ FIRST_PORT = 7400
 PORTS_PER_HOST = 10
 
 
+def format_suffix(index: int) -> str:
+    """For the name and the directory of a machine's host number `index`."""
+    return f"-{index}" if index else ""
+
+
 class HostPrinter:
     def __init__(self, directory: str) -> None:
         self.directory = directory
@@ -20,7 +25,7 @@ class HostPrinter:
         """A repeated address gets another name, another directory and other ports."""
         index = self.addresses.count(address)
         self.addresses.append(address)
-        suffix = f"-{index}" if index else ""
+        suffix = format_suffix(index)
         print(f'\n[[hosts]]\nname = "{address}{suffix}"\nlisten_address = "0.0.0.0"\nnodes = [{", ".join(nodes)}]')
         if index:
             print(f'address = "{address}"\ndirectory = "{self.directory}{suffix}"')

@@ -78,11 +78,21 @@ bool has_fast_node(std::span<const NodeInfo> nodes, const PlacementRequest& requ
   });
 }
 
-std::vector<NodeId> draw_peers(std::span<const NodeInfo> nodes, const std::string& excluded_domain, size_t count,
-                               std::mt19937_64& random) {
+std::set<std::string> list_avoided_domains(const ClusterConfig& config, const std::string& domain) {
+  std::set<std::string> domains{domain};
+  const auto local_library = std::ranges::find(config.libraries, domain, &LibraryConfig::failure_domain);
+  if (config.settings.local_archive_wait_s == 0 || local_library == config.libraries.end()) return domains;
+  for (const LibraryConfig& library : config.libraries) {
+    if (library.pool == local_library->pool) domains.insert(library.failure_domain);
+  }
+  return domains;
+}
+
+std::vector<NodeId> draw_peers(std::span<const NodeInfo> nodes, const std::set<std::string>& excluded_domains,
+                               size_t count, std::mt19937_64& random) {
   std::vector<NodeId> node_ids;
   for (const NodeInfo* node : rank_nodes(nodes, {.size = 1}, random)) {
-    if (node_ids.size() < count && node->failure_domain != excluded_domain) node_ids.push_back(node->node_id);
+    if (node_ids.size() < count && !excluded_domains.contains(node->failure_domain)) node_ids.push_back(node->node_id);
   }
   return node_ids;
 }

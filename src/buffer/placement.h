@@ -41,8 +41,12 @@ std::vector<const catalog::NodeInfo*> rank_nodes(std::span<const catalog::NodeIn
 // True if a node that is not slow reports space for `request`.
 bool has_fast_node(std::span<const catalog::NodeInfo> nodes, const PlacementRequest& request);
 
-// Draws up to `count` of the nodes that accept replicas outside `excluded_domain`, weighted like rank_nodes.
-std::vector<NodeId> draw_peers(std::span<const catalog::NodeInfo> nodes, const std::string& excluded_domain,
+// The failure domains that a gateway in `domain` avoids for second replicas: its own and, with local_archive_wait_s,
+// those with a library of the same pool, so that each of two tape copies has a replica next to a drive.
+std::set<std::string> list_avoided_domains(const ClusterConfig& config, const std::string& domain);
+
+// Draws up to `count` of the nodes that accept replicas outside `excluded_domains`, weighted like rank_nodes.
+std::vector<NodeId> draw_peers(std::span<const catalog::NodeInfo> nodes, const std::set<std::string>& excluded_domains,
                                size_t count, std::mt19937_64& random);
 
 // A reader takes the replica whose node draws the lowest cost. Streams accumulate on a slow node, which then wins

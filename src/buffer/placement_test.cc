@@ -54,7 +54,7 @@ TEST(Placement, PrefersAColocatedNodeUnlessItIsMuchFuller) {
 TEST(Placement, DrawsPeersWithSpaceFromOtherFailureDomains) {
   const std::vector nodes = {make_node(1, "a", 900), make_node(2, "b", 0), make_node(3, "c", 1), make_node(4, "c", 9)};
   std::mt19937_64 random(std::random_device{}());
-  EXPECT_THAT(draw_peers(nodes, "a", 2, random), testing::UnorderedElementsAre(NodeId{3}, NodeId{4}));
+  EXPECT_THAT(draw_peers(nodes, {"a"}, 2, random), testing::UnorderedElementsAre(NodeId{3}, NodeId{4}));
 }
 
 TEST(Placement, UsesASlowNodeOnlyAsTheLastResort) {

@@ -110,7 +110,8 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   if (size.value_or(1) <= 0) return make_error(ErrorCode::invalid_argument, "size {} is not positive", *size);
   const auto cached_list = context_.membership.get_nodes();
   std::set<NodeId> unavailable_ids;
-  if (context_.config.settings.buffer_nodes >= kMinSampledBufferNodeCount) {
+  const Settings& settings = context_.config.settings;
+  if (settings.buffer_nodes >= kMinSampledBufferNodeCount || settings.local_archive_wait_s > 0) {
     if (auto upload = place_upload(select_preferred_nodes(*cached_list), size, unavailable_ids)) return upload;
   }
   auto upload = place_upload(cached_list->nodes, size, unavailable_ids);
@@ -119,7 +120,6 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
     return upload;
 
   // The list of nodes and the probes both lag behind a node's start, so a refusal needs current ones.
-  const Settings& settings = context_.config.settings;
   FTA_TRY(context_.membership.refresh_nodes(settings.catalog_wait_s));
   const auto current_list = context_.membership.get_nodes();
   std::vector<std::string> candidate_urls;
@@ -138,7 +138,8 @@ std::vector<NodeInfo> ReplicaClient::select_preferred_nodes(const catalog::NodeL
   const std::lock_guard lock(preferred_mutex_);
   if (get_monotonic_s() >= redraw_at_s_) {
     std::mt19937_64 random(std::random_device{}());
-    preferred_ids_ = draw_peers(list.nodes, context_.node.failure_domain, kPreferredPeerCount, random);
+    preferred_ids_ = draw_peers(list.nodes, list_avoided_domains(context_.config, context_.node.failure_domain),
+                                kPreferredPeerCount, random);
     // While few nodes are ready, as during a start, every gateway would prefer the same ones.
     if (std::ranges::count_if(list.nodes, accepts_replicas) > context_.config.settings.buffer_nodes / 2) {
       redraw_at_s_ = get_monotonic_s() + kMeanRedrawIntervalS * (0.5 + draw_fraction());

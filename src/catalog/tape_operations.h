@@ -158,7 +158,7 @@ struct ArchiveJob {
 struct ArchiveClaim {
   std::vector<ArchiveJob> jobs;
   bool is_tape_full = false;  // The next job does not fit in tape_free_bytes.
-  bool is_waiting = false;    // The queue has jobs, which are left to other tapes for now.
+  bool is_waiting = false;    // The queue has jobs that are left to other tapes for now, or local_wait_s is set.
   bool is_batch = false;      // The mount writes new files in a library with writes_batches.
   FTA_FIELDS(ArchiveClaim, jobs, is_tape_full, is_waiting, is_batch)
 };
@@ -174,11 +174,16 @@ struct ArchiveClaim {
 // spare drives. Until then it is the one with the oldest job among the tape's last 8. If those have no job, the tape
 // is given the oldest job's dataset. With spare drives it first lets that job wait max_bypass_s / 2 if one mounted tape
 // has the dataset, and max_bypass_s if more do.
+//
+// With local_wait_s, datasets are taken oldest first instead, and a job that is younger than that is claimed only if a
+// replica is on one of local_node_ids.
 struct ClaimArchiveJobs {
   FTA_OPERATION(claim_archive_jobs, paced, ArchiveClaim)
   MountId mount_id;
   ClaimId claim_id;  // From the IdGenerator; identifies a retry.
   double max_bypass_s = 0;
+  double local_wait_s = 0;  // Ignored for a repack mount.
+  std::vector<NodeId> local_node_ids;
   int max_file_count = 0;
   int64_t min_bytes = 0;
   int64_t max_bytes = 0;
@@ -188,8 +193,8 @@ struct ClaimArchiveJobs {
   int64_t tape_free_bytes = 0;  // Less the jobs that are claimed and not yet written.
   int64_t framing_bytes = 0;    // Upper bound per file, excluding path and data framing.
   double framing_ratio = 0;     // Upper bound of framing bytes per payload byte. The path is charged twice.
-  FTA_FIELDS(ClaimArchiveJobs, mount_id, claim_id, max_bypass_s, max_file_count, min_bytes, max_bytes, max_batch_bytes,
-             batch_bytes_per_s, tape_free_bytes, framing_bytes, framing_ratio)
+  FTA_FIELDS(ClaimArchiveJobs, mount_id, claim_id, max_bypass_s, local_wait_s, local_node_ids, max_file_count,
+             min_bytes, max_bytes, max_batch_bytes, batch_bytes_per_s, tape_free_bytes, framing_bytes, framing_ratio)
 };
 
 // Returns a claimed job whose source could not be read; it is queued again after retry_delay_s, which must not

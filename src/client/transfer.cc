@@ -116,6 +116,7 @@ Result<FileDigest> Client::put_file(const Upload& upload, const CallOptions& opt
   uint32_t sent_adler32 = kInitialAdler32;  // Outlives its attempt: a repeat can be answered before its body is sent.
   http::Response response;
   FTA_TRY(transport_->retry_request(request, CallKind::long_mutation, options, [&](Attempt& attempt) -> Status {
+    if (attempt.has_other_endpoint) attempt.request.headers.set("Prefer", "fast-gateway");
     do {
       response = FTA_TRY(exchange_upload(transport_->get_http_client(), upload, attempt, sent_adler32));
     } while (attempt.follow_redirect(response));

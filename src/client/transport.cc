@@ -65,6 +65,7 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
     endpoint_index = select_endpoint(endpoint_index);
     if (options.shares_endpoint) shared_endpoint_index_ = endpoint_index;
     Attempt attempt{.request = request, .index = index};
+    attempt.has_other_endpoint = index + 1 < immediate_count;
     attempt.request.url.insert(0, options_.endpoints[endpoint_index]);
     if (timeout_s > 0 && (kind == CallKind::quick || kind == CallKind::mutation)) {
       attempt.request.io_timeout_s = compute_backoff_s(kFirstQuickTimeoutS, index, options_.attempt_timeout_s);

@@ -15,8 +15,9 @@ enum class CallKind { quick, mutation, long_running, long_mutation };
 struct Attempt {
   http::ClientRequest request;
   int index = 0;
-  bool is_final = false;        // Set by the attempt: its error is not to be retried.
-  bool has_progressed = false;  // Set by the attempt: the call's timeout starts again.
+  bool has_other_endpoint = false;  // After a retryable error, the next attempt goes there at once.
+  bool is_final = false;            // Set by the attempt: its error is not to be retried.
+  bool has_progressed = false;      // Set by the attempt: the call's timeout starts again.
 
   // Points `request` at the Location of a 307 response, which carries its own authorization. Returns false, and changes
   // nothing, for any other response and beyond the redirect limit.

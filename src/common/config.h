@@ -114,11 +114,15 @@ BOOST_DEFINE_ENUM_CLASS(SchedulingPolicy, adaptive, fifo, cta)
 struct SchedulerSettings {
   SchedulingPolicy scheduling_policy = SchedulingPolicy::adaptive;
   double archive_deadline_s = 0;  // Zero: derived from the drive's timings; see tape/session_limits.h.
+  // How long a new file is left to a drive in the failure domain of one of its replicas. It nearly halves the network
+  // traffic of ingest, but spreads each dataset over all libraries, so it is off (zero). Set it if every machine has a
+  // buffer node and a library, and the network is the limit. See journal/local-archival.md.
+  double local_archive_wait_s = 0;
   double reclaim_deadline_s = 90 * 86'400;
   double delete_grace_fraction = 1.0 / 12;       // Of reclaim_deadline_s: how long deleted files stay on tape.
   double tape_verify_interval_s = 365 * 86'400;  // Zero: never.
-  FTA_FIELDS(SchedulerSettings, scheduling_policy, archive_deadline_s, reclaim_deadline_s, delete_grace_fraction,
-             tape_verify_interval_s)
+  FTA_FIELDS(SchedulerSettings, scheduling_policy, archive_deadline_s, local_archive_wait_s, reclaim_deadline_s,
+             delete_grace_fraction, tape_verify_interval_s)
 };
 
 struct MaintenanceSettings {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "buffer/placement.h"
 #include "common/checksum.h"
 #include "common/fault_point.h"
 #include "common/path.h"
@@ -145,6 +146,16 @@ class FileStorer {
   bool may_be_registered_ = false;
 };
 
+// Every byte of an upload passes through its gateway, so a slow one refuses a client that says it has another.
+Status check_gateway_speed(const Call& call) {
+  if (call.get_header("Prefer").find("fast-gateway") == std::string_view::npos) return {};
+  const catalog::Membership& membership = call.gateway.context.membership;
+  const auto list = membership.get_nodes();
+  const catalog::NodeInfo* node = find_node(*list, membership.get_node_id());
+  if (node == nullptr || !buffer::is_node_slow(*node, false)) return {};
+  return make_error(ErrorCode::unavailable, "gateway {} is slow, and the request has Prefer: fast-gateway", node->name);
+}
+
 Result<catalog::UploadOutcome> receive_file(const Call& call) {
   FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
   if (!call.get_header("Content-Range").empty()) {
@@ -158,6 +169,7 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
   FTA_TRY(http::check_identity_encoding(headers));
   const http::IntegrityClaims claims = FTA_TRY(http::parse_integrity_claims(headers, http::MessageKind::request));
   FTA_TRY(http::parse_digest(headers.join_values("Digest")));  // Must have the algorithm of the response's Digest.
+  FTA_TRY(check_gateway_speed(call));
   const auto parse_trailers = [&] {
     return http::parse_trailer_claims(claims, call.exchange.get_trailers(), http::MessageKind::request);
   };

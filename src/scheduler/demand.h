@@ -25,6 +25,7 @@ struct Demand {
   double priority = 0;
   double remaining_s = std::numeric_limits<double>::infinity();  // Until the mount would end by itself.
   int64_t recall_bytes = 0;                                      // The buffer space that a read needs soon.
+  bool is_only_writer = false;  // It is dropped unless a library without a write mount has a drive for it.
 };
 
 // Weighted fair share between claimants: users, pools and repack.

@@ -38,6 +38,8 @@ class DriveAssigner {
     for (const DriveInfo& drive : state.drives) {
       if (drive.is_usable && !drive.mount) idle_drives.emplace_back(-get_unload_cost_s(state, drive), &drive);
       unloading_counts_[drive.library_id] += will_be_empty(state, drive);
+      if (drive.mount && drive.mount->kind == MountKind::write && !drive.mount->is_repack)
+        writing_library_ids_.insert(drive.library_id);
     }
     std::ranges::sort(idle_drives);
     for (const auto& [rank, drive] : idle_drives) assignment_.idle_drives[drive->library_id].push_back(drive);
@@ -102,6 +104,7 @@ class DriveAssigner {
   }
 
   void record_mount(const Demand& demand, const TapeState& tape) {
+    if (demand.kind == MountKind::write && !demand.is_repack) writing_library_ids_.insert(tape.library_id);
     if (demand.is_running && demand.kind != MountKind::read) return;  // Reads of its tape remain unserved.
     if (!served_tapes_.insert(&tape).second || demand.kind != MountKind::read) return;
     available_bytes_[demand.is_repack] -= demand.recall_bytes;
@@ -118,12 +121,19 @@ class DriveAssigner {
     if (tapes.empty()) return;
     const auto has_idle_drive = [&](LibraryId library_id) { return !assignment_.idle_drives[library_id].empty(); };
     if (std::ranges::any_of(pool.library_ids, has_idle_drive)) {
+      // The drives of a library share its machine's link, so each library gets one write mount before any gets two.
+      if (demand.is_only_writer || pool.library_ids.size() > 1) {
+        for (const TapeState* tape : tapes) {
+          if (!writing_library_ids_.contains(tape->library_id) && !is_served(tape) && try_mount(demand, *tape)) return;
+        }
+      }
+      if (demand.is_only_writer) return;
       for (const TapeState* tape : tapes) {
         if (!is_served(tape) && try_mount(demand, *tape)) return;
       }
     }
     // The tape names the library in which a drive is needed.
-    assignment_.unserved_demands.emplace_back(demand).tape = tapes.front();
+    if (!demand.is_only_writer) assignment_.unserved_demands.emplace_back(demand).tape = tapes.front();
   }
 
   // False if it is empty, or if its status is outdated and another drive has the tape.
@@ -166,6 +176,7 @@ class DriveAssigner {
   const ClusterState& state_;
   Assignment assignment_;
   std::unordered_set<const TapeState*> served_tapes_;
+  std::unordered_set<LibraryId> writing_library_ids_;  // Those with a mount that writes new files.
   std::map<std::pair<PoolId, bool>, std::vector<const TapeState*>> write_tapes_;
   std::array<int64_t, 2> available_bytes_{};  // Indexed by is_repack, like read_counts_.
   std::array<int, 2> read_counts_{};

@@ -22,6 +22,20 @@ TEST_F(PolicyTest, StartsOneWriteMountAtOnceForOneFile) {
   EXPECT_THAT(decide_tapes(MountKind::write), SizeIs(1));
 }
 
+TEST_F(PolicyTest, GivesEachLibraryOfAPoolOneWriteMountForLocalArchival) {
+  for (int library = 1; library <= 3; ++library) {
+    add_drives(2, library);
+    add_scratch_tapes(20, library);
+  }
+  for (catalog::TapeInfo& tape : view.tapes) tape.pool_id = PoolId{1};
+  add_queue(QueueKind::archive, 1, "", 1);
+  EXPECT_THAT(decide_tapes(MountKind::write), SizeIs(1));
+  settings.local_archive_wait_s = 10;
+  std::multiset<int64_t> libraries;
+  for (const TapeId id : decide_tapes(MountKind::write)) libraries.insert(view.tapes[id.value - 1].library_id.value);
+  EXPECT_THAT(libraries, testing::ElementsAre(1, 2, 3));
+}
+
 TEST_F(PolicyTest, SizesWriteMountsFromTheIngestRate) {
   add_drives(100);
   add_scratch_tapes(200);

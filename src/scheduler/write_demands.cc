@@ -52,6 +52,14 @@ std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id,
     demands[index].priority = kMinWritePriority + wait_s / target_wait_s;
     if (!is_repack) demands[index].priority += 2 * std::max(0.0, wait_s / target_wait_s - kLateIngestRatio);
   }
+  // A new file can be on any machine, and needs a mount there.
+  if (state.settings.local_archive_wait_s > 0 && !is_repack && queue.job_count > 0) {
+    const size_t library_count = std::ranges::count_if(
+        pool.library_ids, [&](LibraryId library_id) { return state.count_usable_drives(library_id) > 0; });
+    demands.resize(
+        std::max(demands.size(), library_count),
+        {.kind = MountKind::write, .pool_id = pool_id, .priority = kMinWritePriority, .is_only_writer = true});
+  }
   return demands;
 }
 
@@ -107,7 +115,10 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   // A repack has taken a spare tape, and needs what is left of it.
   if (scratch_count < 0 && space.repacking_count > 0) return {};
 
-  std::vector<std::pair<std::array<int64_t, 8>, const TapeState*>> ranked_tapes;
+  std::vector<std::pair<std::array<int64_t, 9>, const TapeState*>> ranked_tapes;
+  // Each scratch tape comes from the library that has the most left, so that all libraries stay able to take writes.
+  std::unordered_map<LibraryId, int> scratch_counts;
+  for (const TapeState* tape : pool.tapes) scratch_counts[tape->library_id] += tape->is_scratch;
   for (const TapeState* tape : pool.tapes) {
     if (!tape->is_appendable() || (tape->drive != nullptr && !tape->is_loaded_and_idle())) continue;
     if (!state.is_mountable(*tape)) continue;
@@ -124,10 +135,12 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
     const bool is_same_kind = tape->is_scratch || tape->is_repack_target == is_repack;
     const int64_t preferred_bytes =
         tape->is_scratch ? tape->capacity_bytes + (tape->dead_bytes > 0) : tape->end_position;
+    const int library_scratch_count =
+        tape->is_scratch && pool.library_ids.size() > 1 ? scratch_counts[tape->library_id]-- : 0;
     // Only a pool with no other suitable tape overwrites deleted files in their grace period.
     const int64_t grace_left_ms = std::ceil(1000 * get_grace_left_s(state, *tape));
     ranked_tapes.push_back({{!is_suitable, grace_left_ms, is_small, tape->drive == nullptr, tape->is_scratch,
-                             !is_same_kind, -preferred_bytes, tape->tape_id.value},
+                             !is_same_kind, -preferred_bytes, -library_scratch_count, tape->tape_id.value},
                             tape});
   }
   const size_t sorted_count = std::min<size_t>(ranked_tapes.size(), state.usable_drive_count + space.spare_count);

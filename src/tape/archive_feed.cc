@@ -13,6 +13,17 @@ constexpr int kMaxClaimFileCount = 500;
 constexpr double kFirstRetryDelayS = 0.25;
 constexpr double kMaxRetryDelayS = 30;
 
+// The buffer nodes in this server's failure domain.
+std::vector<NodeId> list_local_nodes(const node::NodeContext& context) {
+  const auto list = context.membership.get_nodes();
+  std::vector<NodeId> node_ids;
+  for (const catalog::NodeInfo& node : list->nodes) {
+    if (node.role == Role::buffer && node.failure_domain == context.node.failure_domain)
+      node_ids.push_back(node.node_id);
+  }
+  return node_ids;
+}
+
 }  // namespace
 
 ArchiveFeed::ArchiveFeed(const Mount& mount, int64_t free_bytes) : mount_(mount), free_bytes_(free_bytes) {
@@ -75,6 +86,8 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
         .mount_id = mount_.order.mount_id,
         .claim_id = mount_.context.membership.get_id_generator().generate_id<ClaimId>(),
         .max_bypass_s = mount_.limits.max_bypass_s,
+        .local_wait_s = mount_.limits.local_wait_s,
+        .local_node_ids = mount_.limits.local_wait_s > 0 ? list_local_nodes(mount_.context) : std::vector<NodeId>(),
         .max_file_count = kMaxClaimFileCount,
         .min_bytes = size.min_bytes,
         .max_bytes = size.max_bytes,

@@ -17,6 +17,7 @@ struct SessionLimits {
   int64_t rate_bytes_per_s;
   int fetch_thread_count;  // Hides the round trip per small file, and adds up streams that are slower than the drive.
   double max_bypass_s;     // How long staying with a dataset may delay an older job. Zero for the baselines.
+  double local_wait_s;     // local_archive_wait_s.
   double poll_interval_s;
   double linger_s;
   double flush_s;
@@ -27,9 +28,11 @@ struct SessionLimits {
 
   // For a write mount whose claim was empty; is_waiting is that of catalog::ArchiveClaim.
   double get_claim_interval_s(bool is_waiting) const {
-    return std::max(poll_interval_s, is_waiting * max_bypass_s / 8);
+    return std::max(poll_interval_s, is_waiting * std::max(max_bypass_s, local_wait_s) / 8);
   }
-  double get_linger_s(bool is_waiting) const { return linger_s + is_waiting * max_bypass_s; }
+  double get_linger_s(bool is_waiting) const {
+    return linger_s + is_waiting * std::max(max_bypass_s, 2 * local_wait_s);
+  }
 };
 
 // See catalog::ClaimArchiveJobs.
@@ -96,6 +99,7 @@ inline SessionLimits derive_session_limits(const Settings& settings, int drive_c
           .rate_bytes_per_s = rate,
           .fetch_thread_count = 4,
           .max_bypass_s = is_adaptive ? std::max(1.0, exchange_s) : 0,
+          .local_wait_s = is_adaptive ? settings.local_archive_wait_s : 0,
           .poll_interval_s = std::clamp(settings.flush_s / 2, 0.02, 0.25),
           .linger_s = std::max(0.2, 2 * settings.flush_s),
           .flush_s = settings.flush_s,

@@ -81,3 +81,18 @@ def test_a_batch_shrinks_with_the_age_of_its_first_job(catalog, writes_batches, 
     set_hints(catalog, writes_batches)
     claim = catalog.claim(mount, min_bytes=100, max_bytes=200, max_batch_bytes=899, batch_bytes_per_s=1)
     assert (len(claim["jobs"]), claim["is_batch"]) == (expected_count, writes_batches)
+
+
+def test_a_young_job_is_left_to_a_mount_with_a_local_replica(catalog):
+    old_id, young_id = catalog.put("/dataset/old"), catalog.put("/dataset/young")
+    catalog.query(f"UPDATE archive_jobs SET created_at_s = created_at_s - 1000 WHERE file_id = {old_id}")
+    mount = catalog.mount(1, "write")
+
+    def claim_files(local_node_ids):
+        claim = catalog.claim(mount, local_wait_s=1000, local_node_ids=local_node_ids)
+        assert claim["is_waiting"]
+        return [job["file_id"] for job in claim["jobs"]]
+
+    assert claim_files([catalog.servers[0]["node_id"]]) == [old_id]
+    assert claim_files([]) == []
+    assert claim_files([catalog.buffers[1]["node_id"]]) == [young_id]

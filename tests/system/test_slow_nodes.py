@@ -162,6 +162,10 @@ def test_requests_avoid_a_node_that_runs_for_a_tenth_of_each_second(undrained_cl
         for path, endpoint in itertools.product(paths, [0, 1]):
             cluster.write_file(f"{path}-{endpoint}", b"content", endpoint=endpoint)
             assert cluster.read_file(path, endpoint=endpoint) == path.encode()
+        responses = [cluster.put("/choice", b"content", endpoint=endpoint, headers={"Prefer": "fast-gateway"})
+                     for endpoint in (0, 2)]
+        assert [response.status_code for response in responses] == [201, 504]
+        cluster.write_file("/no-choice", b"", endpoint=2)
     wait_until(lambda: not list_slow_nodes(cluster), description="the end of the alarm")
     assert len(served_bytes) == 2 and sorted(read_served_bytes()) == sorted(served_bytes)
 

@@ -36,6 +36,7 @@ CLI::App* add_stream_command(CLI::App& app, StreamOptions& options) {
   command->add_option("--get-streams", options.get_stream_count, "Concurrent GETs")->check(CLI::Range(0, 10'000));
   add_quantity("--get-bytes-per-s", options.get_bytes_per_s, "Start repeated GETs at this rate");
   add_quantity("--recall-bytes-per-s", options.recall_bytes_per_s, "Evict, stage, read and delete at this rate");
+  command->add_option("--recall-start-s", options.recall_start_s, "The delay before the first recall (0)");
   add_quantity("--max-recall-bytes", options.max_recall_bytes, "The limit for recalls in progress (20GB)");
   add_quantity("--keep-bytes", options.keep_bytes, "Delete the oldest archived files beyond this total");
   command->add_option("--race-interval", options.race_interval, "Read or delete every Nth file while it is archived");

@@ -239,7 +239,8 @@ class StreamLoad {
   }
 
   Status start_recalls() {
-    const double due_bytes = get_elapsed_s() * static_cast<double>(options_.recall_bytes_per_s);
+    const double due_bytes =
+        (get_elapsed_s() - options_.recall_start_s) * static_cast<double>(options_.recall_bytes_per_s);
     while (is_running() && !archived_.empty() && static_cast<double>(recalled_bytes_) < due_bytes &&
            recalling_bytes_ < options_.max_recall_bytes) {
       recalled_bytes_ += archived_.front().content.size;

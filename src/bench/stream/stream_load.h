@@ -34,6 +34,7 @@ struct StreamOptions {
   int get_stream_count = 0;
   int64_t get_bytes_per_s = 0;
   int64_t recall_bytes_per_s = 0;  // Zero: no recalls. Otherwise the GET streams read only recalled and raced files.
+  double recall_start_s = 0;
   int64_t max_recall_bytes = 20'000'000'000;
   std::optional<int64_t> keep_bytes;  // Archived files beyond this total are deleted, oldest first.
   int race_interval = 0;              // Every file whose index is a multiple is read or deleted while it is archived.

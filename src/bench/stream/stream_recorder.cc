@@ -22,6 +22,8 @@ void StreamRecorder::count_operation(const std::string& kind, int64_t size, doub
   operation.bytes += size;
   operation.bytes_per_s = static_cast<double>(operation.bytes) / get_elapsed_s();
   operation.latencies_s.push_back(get_elapsed_s() - start_s);
+  operation.end_times_s.push_back(get_elapsed_s());
+  operation.sizes.push_back(size);
 }
 
 void StreamRecorder::count_error(std::string_view subject, const Status& status) {

@@ -20,9 +20,11 @@ struct OperationReport {
   double latency_p99_s = 0;
   double latency_max_s = 0;
   std::vector<double> latencies_s;
+  std::vector<double> end_times_s;  // From start_unix_s. This and `sizes` are in the order of latencies_s.
+  std::vector<int64_t> sizes;
   std::vector<int64_t> bytes_by_second;  // From start_unix_s. A PUT or GET counts as its bytes move, retries included.
   FTA_FIELDS(OperationReport, count, bytes, bytes_per_s, latency_p50_s, latency_p99_s, latency_max_s, latencies_s,
-             bytes_by_second)
+             end_times_s, sizes, bytes_by_second)
 };
 
 struct StreamReport {

@@ -61,6 +61,14 @@ BEGIN
   END IF;
 END $$;
 
+-- True if the job has waited local_wait_s, or if its file has a replica on one of local_node_ids.
+CREATE FUNCTION is_due_or_local(id bigint, created_at_s float8, local_wait_s float8, local_node_ids int[])
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN abs(get_time() - created_at_s) >= local_wait_s
+         OR EXISTS (SELECT FROM replicas WHERE has_key(file_id, id) AND ARRAY[node_id] <@ local_node_ids);
+END $$;
+
 -- See ArchiveJob in tape_operations.h.
 CREATE FUNCTION describe_claimed_jobs(file_ids bigint[], paths text[], pool int) RETURNS json
 LANGUAGE plpgsql STABLE AS $$
@@ -83,6 +91,8 @@ DECLARE
   pool int;
   blank_bytes bigint;
   max_bypass_s float8 := request->>'max_bypass_s';
+  local_wait_s float8 := CASE WHEN NOT mount.is_repack THEN request->>'local_wait_s' END;
+  local_node_ids int[];  -- Null without local_wait_s.
   may_wait boolean;
   is_batch boolean;
   stored_dataset_ids bigint[];
@@ -111,6 +121,7 @@ DECLARE
            (SELECT entries FROM entries WHERE has_key(entry_id, file_id) LIMIT 1) entry
     FROM archive_jobs
     WHERE dataset_id = dataset AND pool_id + 0 = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
+      AND (local_node_ids IS NULL OR is_due_or_local(file_id, created_at_s, local_wait_s, local_node_ids))
     ORDER BY created_at_s + 0 FOR UPDATE SKIP LOCKED;
   job record;
   directory_id bigint;
@@ -138,13 +149,19 @@ BEGIN
   END IF;
   is_batch := NOT mount.is_repack AND (
     SELECT writes_batches FROM libraries WHERE library_id = (SELECT library_id FROM tapes WHERE tape_id = mount.tape_id));
+  IF local_wait_s > 0 THEN local_node_ids := ARRAY(SELECT jsonb_array_elements(request->'local_node_ids')::int); END IF;
   WHILE NOT is_complete LOOP
     SELECT * INTO oldest FROM archive_jobs
     WHERE pool_id = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
+      AND (local_node_ids IS NULL OR is_due_or_local(file_id, created_at_s, local_wait_s, local_node_ids))
     ORDER BY created_at_s LIMIT 1 FOR UPDATE SKIP LOCKED;
+    is_waiting := NOT FOUND AND local_node_ids IS NOT NULL;
     EXIT WHEN NOT FOUND;
-    SELECT * INTO may_have_own_jobs, mounted_dataset_ids, dataset
-    FROM choose_dataset(oldest, own_dataset_ids, max_bypass_s, may_wait, may_have_own_jobs, mounted_dataset_ids);
+    dataset := oldest.dataset_id;
+    IF local_node_ids IS NULL THEN
+      SELECT * INTO may_have_own_jobs, mounted_dataset_ids, dataset
+      FROM choose_dataset(oldest, own_dataset_ids, max_bypass_s, may_wait, may_have_own_jobs, mounted_dataset_ids);
+    END IF;
     is_waiting := dataset IS NULL;
     EXIT WHEN is_waiting;
     own_dataset_ids := array_remove(own_dataset_ids, dataset);
