@@ -36,7 +36,7 @@ and two reads that are local a quarter of the time: 3.5 expected.
 
 The floor is 2, if each replica lies on the machine of a drive that writes one of its copies. That needs a write mount
 on every gateway's machine, and claims by location in place of dataset, which would scatter a dataset over many tapes.
-It was not built.
+It became an option: see [local-archival.md](local-archival.md).
 
 ## More streams, and a shorter retransmission timeout
 

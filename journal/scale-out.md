@@ -3,7 +3,7 @@
 ## Problem
 
 The lab needs 10 GB/s of ingest to two tapes and 4.2 GB/s of recalls. The test machines carry about 250 MB/s each, so
-that takes over 200 of them, and over 400 processes on one catalog. The figures are in `docs/performance.md`.
+that takes over 200 of them, and over 400 processes on one catalog. The figures are [at the end](#figures-of-these-runs).
 
 ## Drives that cannot be fed
 
@@ -152,3 +152,51 @@ were the two dead ones in the 28 s until their restart, so this run did not exer
 third 8-machine trials above did expire their dead nodes.
 
 The last changes to the catalog's supervisor came after these runs, and have not been run with hundreds of processes.
+
+## Figures of these runs
+
+Workers are virtual machines with 4 cores (AMD EPYC) and 16 GiB, each with a buffer node, a tape server, a library and a
+[load generator](../docs/benchmarks.md#many-machines). The three catalog members have machines of their own. The network is
+tunnelled through the machines' cores: one TCP stream carries about 55 MB/s, and machines differ by up to five times.
+
+Drives run at 400 MB/s. Scaled down: files are 24 or 100 MB, tapes 5.7 GB, and a load takes 1 s. There is no TLS.
+
+### Scaling
+
+Each worker sends 3 streams of 24 MB files to three other workers for 30 s. The rate is the bytes divided by the time
+until the last file is on two tapes. Rates are MB/s per machine, one figure per run; iperf3 ran on all 100 at once.
+
+| Workers | iperf3 | FTA's traffic | Ingest to two tapes | Against the mean of 8 | The same, per iperf3 rate |
+|---|---|---|---|---|---|
+| 8 | 294, 341, 273 | 223, 234, 195 | 49.4, 53.8, 43.9 | | |
+| 32 | 297, 275 | 248, 247 | 51.4, 49.5 | +5%, +1% | +7%, +11% |
+| 100 | 289 | 263 | 50.2 | +2% | +7% |
+
+![Rates per machine at 8, 32 and 100 machines](../docs/images/scaling.png)
+
+The target, a loss of at most 10%, is met. On an earlier build, with 8 workers at 240 MB/s, a ninth buffer node was added and another
+drained in 22 s; no PUT failed, the rate held, and the deep audit was clean.
+
+### The lab's rates
+
+220 workers with 400 drives; the 6 slowest of 226 were left out. iperf3 gave 248 MB/s per machine (143 to 387). Each
+generator uses the buffer node of its own machine. Files are 100 MB, and a recall request has 8 or 9. Rates are GB/s in
+seconds 35 to 95. Run 2 adds recalls to the local buffer node and more read-ahead. At 97 s it kills the catalog primary
+and one worker's buffer node and tape server, which restart when the load ends, at 125 s.
+
+| Measure | Target | Run 1 | Run 2 | Run 2, seconds 50 to 95 |
+|---|---|---|---|---|
+| Ingest, two synced replicas | 10 | 10.55 | 10.65 | 10.70 |
+| Written by the drives, per copy; includes some repack and deleted files | | 10.07 | 10.17 | 10.55 |
+| Files recorded on both tapes | 10 | **9.90** | **9.63** | 10.40 |
+| Recalls | 4.2 | **4.02** | **4.17** | 4.21 |
+| Idle drives | | 16 | 78 | 73 |
+| PUT latency p50, p99, worst | | 3.3, 9.7, 23.9 s | 4.6, 21.2, 36.0 s | |
+| PUTs; recalled files, every byte checked | | 10,120; 3,960 | 13,359; 5,256 | |
+| Delete campaign; files read or deleted right after their PUT | | 440; 440 | 438; 657 | |
+| Failed operations; items in the clean deep audit | 0 | 0; 44,916 | 0; 53,824 | |
+
+**All three rates held at once for 45 s. Over the required 60 s, archival and recalls miss by up to 4.4%:** the write
+queue reaches its steady depth only after 50 s. After the kills, ingest was under half its rate for 5 s, archival for
+10 s and recalls for 15 s. The dead worker's leases had not expired when it restarted, because slow answers of
+the catalog restart their timeout; that delay is [now bounded](../docs/liveness.md#leases).
