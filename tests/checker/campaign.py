@@ -80,7 +80,7 @@ def main() -> int:
         print("no partitions: they need root, network namespaces and nftables")
     with concurrent.futures.ThreadPoolExecutor(options.parallel) as pool:
         results = list(pool.map(lambda run: run_in_subprocess(run[0], run[1], options, is_isolated), runs))
-    for name in ("outcomes", "faults", "truncations", "damaged members"):
+    for name in ("outcomes", "faults", "truncations", "damaged members", "media events"):
         counts = collections.Counter[str]()
         for result in results:
             counts.update(result.get(name, {}))

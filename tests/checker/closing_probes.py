@@ -12,7 +12,7 @@ from final_state import list_files, observe_cluster, wait_until_settled
 from history import Record, Violation, generate_content, hash_bytes, wait_until
 from injector import Injector
 from node_state import is_verified_since
-from recording_client import create_json_request, has_status
+from recording_client import Request, create_json_request, has_status
 from rule_probes import delete_path, find_replicas, put_file, store_file
 from simulated_cluster import SimulatedCluster
 from storage import describe_tape_copy
@@ -22,6 +22,7 @@ from workload import create_stat_request, evict_files
 CLOCK_CHANGE_S = 2
 STEP_TIMEOUT_S = 60
 STALE_WRITER_ACTIVITY_S = 2
+REVOCATION_TIMEOUT_S = 10  # The documented delay is 1 s, but several clusters share the machine.
 PRESSURE_FILE_COUNT = 110  # Of 300 kB, which exceeds the three buffer nodes of 10 MB.
 
 
@@ -90,6 +91,37 @@ def check_nodes_down(injector: Injector, generator: random.Random) -> Iterator[V
         wait_until_archived(injector, store_required_file(injector, generator))
     if not wait_until(lambda: has_alarms(False), 2 * STEP_TIMEOUT_S):
         yield Violation("wrong_alarms", f"{2 * STEP_TIMEOUT_S} s after the start of {member} and {node}: {alarms}")
+
+
+def check_revocation(injector: Injector, generator: random.Random) -> Iterator[Violation]:
+    """A revocation reaches the running nodes, survives a failover, and precedes the first answer of a stopped node."""
+    client, cluster = injector.client, injector.cluster
+    path, node = store_required_file(injector, generator)["path"], injector.choose_node(generator, "buffer")
+    token = cluster.create_token("revoked-user", "storage.read:/")
+
+    def list_statuses_until(expected_status: int, gateway: str, timeout_s: float) -> list[int]:
+        request = Request("HEAD", path, {"Authorization": f"Bearer {token}"}, endpoint=cluster.get_url(gateway))
+        statuses: list[int] = []
+
+        def has_expected_status() -> bool:
+            statuses.append(client.send(request)["status"])
+            return statuses[-1] == expected_status
+
+        if not wait_until(has_expected_status, timeout_s, 0.02):
+            raise ProbeFailure(Violation("revoked_token_accepted" if statuses[-1] == 200 else "unavailable",
+                                         f"{gateway} answers {statuses[-1]}, not {expected_status}, for {timeout_s} s"))
+        return statuses
+
+    for gateway in cluster.list_nodes("buffer"):
+        list_statuses_until(200, gateway, STEP_TIMEOUT_S)
+    with injector.kill_nodes([node]):
+        cluster.run_client("token", "revoke", token)
+        for gateway in sorted(set(cluster.list_nodes("buffer")) - {node}):
+            list_statuses_until(401, gateway, REVOCATION_TIMEOUT_S)
+        with injector.kill_nodes([injector.choose_node(generator, "catalog", 1)]):
+            store_required_file(injector, generator)
+    if 200 in list_statuses_until(401, node, STEP_TIMEOUT_S):
+        yield Violation("revoked_token_accepted", f"{node} was down at the revocation, and then answered 200")
 
 
 def check_switchovers(injector: Injector, generator: random.Random) -> Iterator[Violation]:

@@ -7,7 +7,7 @@ from typing import Iterator
 
 from final_checks import check_final_state
 from history import Record, Violation, generate_content, hash_bytes, select_events, select_operations
-from history_checks import DOCUMENTED_STATUSES, check_history, check_records, check_safety
+from history_checks import DOCUMENTED_STATUSES, check_history, check_records, check_safety, get_outcome
 from linearizability import MUTATIONS, check_linearizability, get_group
 from node_state import check_nodes
 from recording_client import has_status
@@ -29,18 +29,18 @@ def list_possible_paths(put: Record, moves: list[Record]) -> set[str]:
     return paths
 
 
-def list_moves(history: list[Record], covered: list[Record]) -> list[Record]:
-    """Includes each successful repeat in `covered`: the damage can have removed its first outcome."""
+def list_moves(history: list[Record], repeats: list[Record]) -> list[Record]:
+    """Includes the successful moves among `repeats`, which may have been executed again."""
     moves = {move["id"]: move for move in select_operations(history, "move")}
     return [*moves.values(), *({**moves[replay["original_id"]], "start_s": replay["start_s"], "end_s": replay["end_s"]}
-                               for replay in select_operations(covered, "replay")
+                               for replay in repeats
                                if replay["original_id"] in moves and has_status(replay["result"], 201))]
 
 
-def check_file_identities(history: list[Record], covered: list[Record], versions: Versions) -> Iterator[Violation]:
+def check_file_identities(history: list[Record], repeats: list[Record], versions: Versions) -> Iterator[Violation]:
     """A stale name gives a file that once had that name. Any other file is another file's bytes."""
     moves = collections.defaultdict(list)
-    for move in list_moves(history, covered):
+    for move in list_moves(history, repeats):
         moves[get_group(move["path"])].append(move)
     for read in select_operations(history, "get", "signed_get", "head", "stat"):
         for attempt in read["attempts"]:
@@ -76,6 +76,15 @@ def check_put_statuses(history: list[Record]) -> Iterator[Violation]:
             yield Violation("undocumented_refusal", str(put))
 
 
+def list_executed_repeats(history: list[Record], covered: list[Record], *kinds: str) -> list[Record]:
+    """Returns the repeats in `covered`, of operations of `kinds`, whose answers show a further change."""
+    originals = {operation["id"]: operation for operation in select_operations(history, *kinds)}
+    return [repeat for repeat in select_operations(covered, "replay")
+            if repeat["original_id"] in originals and has_status(result := repeat["result"], 200, 201, 204) and
+            get_outcome(result) != get_outcome(originals[repeat["original_id"]]["result"]) and
+            (result["status"] != 200 or result["json"]["deleted_count"])]
+
+
 def split_history(history: list[Record], start_s: float, end_s: float) -> tuple[list[Record], list[Record]]:
     """Returns the records that the allowance covers, and the others.
 
@@ -109,8 +118,14 @@ def check_damage_history(history: list[Record], summaries: list[Record]) -> list
     has_spread = bool(select_events(history, "damage_reported"))
     covered, others = split_history(history, exposures[0]["start_s"],
                                     math.inf if has_spread else exposures[0]["time_s"])
-    changed_groups = {get_group(change["path"]) for change in select_operations(covered, *MUTATIONS, "replay")}
+    if exposures[0]["can_hide_request_keys"]:
+        allowed_repeats = select_operations(covered, "replay")
+    else:
+        allowed_repeats = list_executed_repeats(history, covered, "put")
+        violations += [Violation("repeated_change", str(repeat))
+                       for repeat in list_executed_repeats(history, covered, "move", "delete", "bulk_delete")]
+    changed_groups = {get_group(change["path"]) for change in select_operations(covered, *MUTATIONS) + allowed_repeats}
     return [*violations, *check_safety(history, versions), *check_records(others, versions),
-            *check_file_identities(history, covered, versions), *check_put_statuses(covered),
+            *check_file_identities(history, allowed_repeats, versions), *check_put_statuses(covered),
             *check_linearizability(remove_groups(others, changed_groups), versions),
             *(check_nodes(summaries) if has_spread else check_final_state(history, versions, summaries))]

@@ -5,6 +5,7 @@ It has a cluster of its own, so that the allowance of damage_checks.py excuses n
 
 import concurrent.futures
 import contextlib
+import dataclasses
 import itertools
 import pathlib
 import random
@@ -16,7 +17,7 @@ import psycopg2
 from damage_checks import check_damage_history
 from fault_schedule import CLIENT_COUNT
 from final_state import record_final_state
-from history import Record, Recorder, load_history, select_operations, wait_until
+from history import Record, Recorder, load_history, select_events, select_operations, wait_until
 from injector import Injector
 from member_damage import DAMAGE_KINDS, ELECTION_TIMEOUT_S, STRUCTURES, MemberDamage, open_member, wait_for_primary
 from recording_client import RecordingClient, Request, has_status
@@ -26,12 +27,13 @@ from simulated_cluster import SimulatedCluster
 from storage import summarize_storage
 from versions import get_file_id
 from watchdog import watch_status
-from workload import SimulatedUser, Workload, is_refused
+from workload import SimulatedUser, Workload, create_mutation_request, is_refused
 
 VERIFY_INTERVAL_S = 40  # Leaves a damaged primary the time to unlink, purge and reclaim.
 WARM_UP_S = 3
 ARCHIVE_DELAY_S = 5
 OLD_GROUPS, RECENT_GROUPS, NEW_GROUPS = range(80), range(80, 100), range(100, 250)
+REPEAT_GROUPS = range(250, 266)
 FILE_NAMES = ["f0", "f1", "f2", "deleted"]
 FILE_BYTES = 2000
 # The kind, structure and table of consecutive seeds. Those with a table get the conditions that expose it best.
@@ -45,6 +47,7 @@ class KeptFiles:
 
     def __init__(self, workload: Workload) -> None:
         self._workload = workload
+        self._superseded_operations: dict[str, list[Record]] = {}  # By group.
 
     def store_files(self, groups: range) -> None:
         def store_group(user: SimulatedUser, group: str) -> None:
@@ -63,7 +66,18 @@ class KeptFiles:
             user.mutate("delete", path=f"{group}/a/deleted", is_recursive=False)
         self._run_in_groups(OLD_GROUPS, empty_directory)
         self.store_files(RECENT_GROUPS)
+        self._run_in_groups(REPEAT_GROUPS, self._reuse_names)
         time.sleep(ARCHIVE_DELAY_S)
+
+    def repeat_requests(self) -> None:
+        """If executed again, each would delete, move or replace a newer file: a destroyed_copy or a wrong_file."""
+        def repeat_in_group(_: SimulatedUser, group: str) -> None:
+            client, path = self._workload.client, f"{group}/b/move"
+            for original in self._superseded_operations.get(group, []):
+                client.run("replay", dataclasses.replace(create_mutation_request(original), timeout_s=2),
+                           path=original["path"], original_id=original["id"])
+            client.run("head", Request("HEAD", path, timeout_s=2), path=path)
+        self._run_in_groups(REPEAT_GROUPS, repeat_in_group)
 
     def delete_old_directories(self) -> None:
         self._run_in_groups(OLD_GROUPS[::2],
@@ -76,6 +90,21 @@ class KeptFiles:
                                           path=path, range=None)
         self._run_in_groups(OLD_GROUPS, read_group)
 
+    def _reuse_names(self, user: SimulatedUser, group: str) -> None:
+        """Stores a newer file at the path of a PUT, of a DELETE and of a MOVE."""
+        for kind in ("put", "delete", "move"):
+            path = f"{group}/a/{kind}"
+            operation = user.mutate("put", path=path, is_exclusive=False, size=FILE_BYTES, content_seed=path,
+                                    is_superseded=True)
+            if operation["result"] and kind != "put":
+                operation = user.mutate(kind, path=path, destination=f"{group}/b/{kind}", is_exclusive=False,
+                                        is_recursive=False)
+            if not operation["result"]:
+                return
+            user.mutate("put", path=path, is_exclusive=False, size=FILE_BYTES, content_seed=f"newer {path}",
+                        is_repeat_target=True)
+            self._superseded_operations.setdefault(group, []).append(operation)
+
     def _run_in_groups(self, groups: range, action: Callable[[SimulatedUser, str], object]) -> None:
         """Skips the remaining groups after RECOVERY_TIMEOUT_S."""
         deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
@@ -85,9 +114,11 @@ class KeptFiles:
 
 
 def list_kept_file_ids(history: list[Record]) -> list[int]:
+    are_repeats_allowed = any(exposure["can_hide_request_keys"] for exposure in select_events(history, "exposure"))
     return [get_file_id(put["result"]) for put in select_operations(history, "put")
             if has_status(put["result"], 201) and put["path"].split("/")[2].startswith(("kept-", "once-")) and
-            not put["path"].endswith("/deleted")]
+            not put["path"].endswith("/deleted") and not put.get("is_superseded") and
+            not (are_repeats_allowed and put.get("is_repeat_target"))]
 
 
 def vacuum_catalog(injector: Injector) -> None:
@@ -136,6 +167,7 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
             vacuum_catalog(injector)
         else:
             files.read_files()
+        files.repeat_requests()
         files.store_files(NEW_GROUPS)
         files.read_files()
         files.delete_old_directories()
@@ -143,7 +175,9 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
             suspension.close()
         recovery.result()
         if is_exposed := has_led and not damage.is_caught_by_checksum():
-            injector.client.recorder.append("exposure", start_s=exposure_start_s)
+            injector.client.recorder.append("exposure", start_s=exposure_start_s,
+                                            can_hide_request_keys=damage.can_hide_request_keys())
+        files.repeat_requests()
         files.read_files()
         if are_drives_down:
             with contextlib.suppress(RuntimeError):  # The checks report a cluster that is down.

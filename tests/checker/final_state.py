@@ -9,7 +9,7 @@ import multiprocessing
 import os
 import pathlib
 import time
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator, Sequence
 
 from final_checks import list_unsettled_values
 from history import Record, Recorder, wait_until
@@ -68,11 +68,13 @@ def observe_cluster(client: RecordingClient) -> Record:
     return {"status": fetch_required_json(client, Request("GET", "/api/admin/status")), "metrics": metrics}
 
 
-def wait_until_settled(client: RecordingClient, timeout_s: float) -> None:
+def wait_until_settled(client: RecordingClient, timeout_s: float,
+                       conditions: Sequence[Callable[[], bool]] = ()) -> None:
     def is_settled() -> bool:
+        are_conditions_met = all(condition() for condition in conditions)
         observation = observe_cluster(client)
         client.recorder.append("status", status=observation["status"])
-        return not list_unsettled_values(observation)
+        return are_conditions_met and not list_unsettled_values(observation)
     wait_until(is_settled, timeout_s, 0.5)
 
 
@@ -109,7 +111,7 @@ def record_final_state(workload: Workload, timeout_s: float, local_directories: 
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
             unlinks = pool.submit(observe_unlinks, client, local_directories,
                                   {entry["file_id"] for entry in entries.values()})
-            wait_until_settled(client, timeout_s)
+            wait_until_settled(client, timeout_s, workload.idle_conditions)
             unlinks.result()
             # Precedes the evictions below, which would hide a leaked pin.
             client.recorder.append("settled", **observe_cluster(client))

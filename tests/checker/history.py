@@ -5,6 +5,7 @@ Every record has an `event`. Times are `time.monotonic()` of the one process tha
 
 import hashlib
 import json
+import math
 import pathlib
 import random
 import threading
@@ -13,6 +14,7 @@ from typing import Any, Callable, NamedTuple
 
 Record = dict[str, Any]
 TAPE_COPY_COUNT = 2
+ARCHIVED_LOCALITIES = ("TAPE", "DISK_AND_TAPE")
 
 
 class Violation(NamedTuple):
@@ -48,6 +50,12 @@ def select_events(history: list[Record], event: str) -> list[Record]:
 
 def select_operations(history: list[Record], *kinds: str) -> list[Record]:
     return [record for record in select_events(history, "operation") if record["kind"] in kinds]
+
+
+def list_unrepaired_faults(history: list[Record], start_s: float, end_s: float) -> list[Record]:
+    repair_times_s = {repair["fault_id"]: repair["time_s"] for repair in select_events(history, "repaired")}
+    return [fault for fault in select_events(history, "fault")
+            if fault["time_s"] < end_s and repair_times_s.get(fault["fault_id"], math.inf) > start_s]
 
 
 def generate_content(put: Record) -> bytes:

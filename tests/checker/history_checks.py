@@ -6,9 +6,10 @@ import zlib
 from typing import Iterator
 
 from final_checks import check_final_state
-from history import (TAPE_COPY_COUNT, Record, Violation, generate_content, hash_bytes, select_events,
-                     select_operations)
+from history import (ARCHIVED_LOCALITIES, TAPE_COPY_COUNT, Record, Violation, generate_content, hash_bytes,
+                     list_unrepaired_faults, select_events, select_operations)
 from linearizability import MUTATIONS, check_linearizability, get_group
+from media_checks import check_media
 from recording_client import has_status
 from refusals import check_buffer_full_refusals
 from storage import compute_crc32c
@@ -25,7 +26,6 @@ DOCUMENTED_STATUSES = {
     "delete_request": {200, 404, 503},
 }
 CATALOG_DEPENDENT_STATUSES = (200, 201, 204, 206, 307, 404, 409, 412, 416)
-ARCHIVED_LOCALITIES = ("TAPE", "DISK_AND_TAPE")
 
 
 def get_first_fault_time_s(history: list[Record]) -> float:
@@ -131,12 +131,6 @@ def check_evictions(history: list[Record]) -> Iterator[Violation]:
         if not any(get_group(change["path"]) == get_group(read["path"]) and change["start_s"] < read["end_s"] and
                    change["end_s"] > start_s and (is_unpinned or change["kind"] != "evict") for change in changes):
             yield Violation("evicted_in_use", f"no concurrent change explains {read}")
-
-
-def list_unrepaired_faults(history: list[Record], start_s: float, end_s: float) -> list[Record]:
-    repair_times_s = {repair["fault_id"]: repair["time_s"] for repair in select_events(history, "repaired")}
-    return [fault for fault in select_events(history, "fault")
-            if fault["time_s"] < end_s and repair_times_s.get(fault["fault_id"], math.inf) > start_s]
 
 
 def check_pins(history: list[Record]) -> Iterator[Violation]:
@@ -245,7 +239,7 @@ def check_records(history: list[Record], versions: Versions) -> list[Violation]:
     """The checks of single answers and observations that depend on the catalog's rows."""
     return [*check_refusals(history), *check_idempotency(history), *check_archived_claims(history, versions),
             *check_pins(history), *check_losses(history), *check_full_pool_alarms(history),
-            *check_buffer_full_refusals(history), *check_reclaim_deadline(history, versions)]
+            *check_buffer_full_refusals(history), *check_reclaim_deadline(history, versions), *check_media(history)]
 
 
 def check_history(history: list[Record], summaries: list[Record]) -> list[Violation]:

@@ -75,6 +75,10 @@ class MemberDamage:
         """A stale page of `tapes` looks like an older catalog."""
         return (self.kind, self.structure, self._target.relation) == ("stale_page", "table", "tapes")
 
+    def can_hide_request_keys(self) -> bool:
+        """A cleared commit bit can hide both records of a request; see docs/damaged-records.md."""
+        return self.kind == "changed_byte" and not self.is_caught_by_checksum()
+
     def was_primary(self) -> bool:
         return self._member == self._primary
 

@@ -8,7 +8,8 @@ import time
 from typing import Callable, Iterable
 
 from closing_probes import (ProbeFailure, check_delete_under_fast_clock, check_nodes_down, check_pinned_replica,
-                            check_restore, check_second_member_failure, check_stale_writer, check_switchovers)
+                            check_restore, check_revocation, check_second_member_failure, check_stale_writer,
+                            check_switchovers)
 from cluster import Cluster, has_fault_points
 from fake_clocks import FAKETIME_LIBRARIES
 from fault_schedule import FaultSchedule, run_workload
@@ -18,6 +19,8 @@ from halt_probes import check_older_catalog, check_unissued_file_id, take_catalo
 from history import Record, Recorder, Violation, load_history, select_events, wait_until
 from history_checks import check_history
 from injector import Injector
+from media_checks import count_media_events
+from media_operator import MediaOperator
 from node_state import describe_nodes, is_recovered, list_fatal_log_lines
 from pool_filler import PoolFiller
 from recording_client import RecordingClient, Request, has_status
@@ -88,7 +91,8 @@ def count_faults(history: list[Record]) -> dict[str, int]:
 def count_events(history: list[Record]) -> dict[str, dict[str, int]]:
     return {"faults": count_faults(history), "outcomes": count_outcomes(history),
             "truncations": count_truncations(history), "damaged members": collections.Counter(
-                record["outcome"] for record in select_events(history, "member_damage"))}
+                record["outcome"] for record in select_events(history, "member_damage")),
+            "media events": count_media_events(history)}
 
 
 def finish_run(injector: Injector, timeout_s: float, reclaim_deadline_s: float) -> Record:
@@ -111,7 +115,8 @@ def run_closing_probes(cluster: SimulatedCluster, injector: Injector, has_full_p
         "pin_under_pressure": None if has_full_pools else check_pinned_replica,
         "switchover_to_each_member": check_switchovers,
         "second_member_failure": check_second_member_failure if len(cluster.list_nodes("catalog")) == 5 else None,
-        "nodes_stay_down": check_nodes_down, "restore_from_backup": check_restore,
+        "nodes_stay_down": check_nodes_down, "revocation_with_nodes_down": check_revocation,
+        "restore_from_backup": check_restore,
         "unissued_file_id": check_unissued_file_id, "older_catalog": check_older_catalog}
     for name, probe in probes.items():
         if not probe or result["violations"]:
@@ -131,8 +136,8 @@ def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_fa
              is_isolated: bool) -> Record:
     """Leaves history.jsonl, storage.json and the stopped cluster in `directory`.
 
-    Every third seed has clock jumps, and every fourth fills the tape pools. Of each five seeds, two have five members
-    and two drop all wake-ups; one does both.
+    Every third seed has clock jumps, and every fourth fills the tape pools. Odd seeds migrate files and retire tapes.
+    Of each five seeds, two have five members and two drop all wake-ups; one does both.
     """
     has_full_pools, drops_wake_ups = seed % 4 == 0, has_faults and has_fault_points() and seed % 5 in (2, 3)
     cluster = SimulatedCluster(directory, is_isolated, has_fake_clocks=bool(FAKETIME_LIBRARIES) and seed % 3 == 0,
@@ -147,6 +152,8 @@ def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_fa
         injector.workload.other_clients += [lambda: sample_disk_usage(injector), lambda: sample_truncations(injector)]
         if has_full_pools:
             injector.workload.other_clients.append(PoolFiller(injector.workload).run)
+        if seed % 2:
+            MediaOperator(cluster, injector.workload).join_workload()
         with watch_status(client, lambda: describe_members(cluster)):
             run_workload(injector, schedule, has_faults, lambda: take_catalog_snapshot(injector))
         result = finish_run(injector, RECOVERY_TIMEOUT_S, RECLAIM_DEADLINE_S)

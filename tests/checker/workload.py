@@ -85,7 +85,9 @@ class Workload:
     # A delayed duplicate of these requests can pin files after their release, so the end of the run deletes them.
     repeated_stage_ids: list[str] = dataclasses.field(default_factory=list)
     # Each runs in its own thread, and returns after `stop_event` is set.
-    other_clients: list[Callable[[], None]] = dataclasses.field(default_factory=list)
+    other_clients: list[Callable[[], object]] = dataclasses.field(default_factory=list)
+    # Polled after the faults. The final state is recorded once all are true.
+    idle_conditions: list[Callable[[], bool]] = dataclasses.field(default_factory=list)
     are_users_suspended: bool = False
 
     @contextlib.contextmanager
