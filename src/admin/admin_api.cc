@@ -138,6 +138,22 @@ void add_user_route(const node::NodeContext& context, const char* target, Permis
                     });
 }
 
+void add_own_requests_route(const node::NodeContext& context) {
+  const auto handle = [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
+    auto operation = FTA_TRY(read_operation<catalog::ListStageRequests>(exchange, principal, Effect::none));
+    operation.user = principal.subject;
+    auto rows = FTA_TRY(context.get_catalog().call(operation));
+    const Settings& settings = context.config.settings;
+    for (catalog::StageRequestRow& row : rows) {
+      if (row.waiting_count == 0) continue;
+      row.drive_time_s =
+          settings.mount_s + settings.full_locate_s / 2 + 1.0 * row.waiting_bytes / settings.drive_rate_bytes_per_s;
+    }
+    return exchange.respond_json(rows);
+  };
+  context.add_route("POST", catalog::kOwnRequestsTarget, Permission::authenticated, handle);
+}
+
 void add_status_routes(const node::NodeContext& context) {
   const catalog::GetStatus operation{context.config.settings.reclaim_deadline_s};
   const auto get_status = [&context, operation] {
@@ -206,6 +222,8 @@ Status start_admin_api(const node::NodeContext& context) {
   add_user_route<ListDirectory>(context, kListTarget);
   add_user_route<GetDirectoryUsage>(context, kUsageTarget);
   add_user_route<CheckDelete>(context, kCheckDeleteTarget, Permission::modify);
+  add_user_route<ExplainFile>(context, kExplainTarget);
+  add_own_requests_route(context);
   add_status_routes(context);
   add_page_routes(context.router);
   return {};

@@ -54,21 +54,29 @@ Status Repairer::copy_replica(ReplicaId replica_id) {
   if (!info) return {};
   const Result<catalog::Entry> entry = context_.get_catalog().call(catalog::LookUpEntry{.file_id = info->key.file_id});
   if (!entry) return entry.error().code == ErrorCode::not_found ? Status() : tl::unexpected(entry.error());
+  // A pinned replica leaves a draining node for any other. Any other replica needs a second failure domain.
+  const bool is_move = info->state == catalog::ReplicaState::recall;
+  const auto excluded_domain = is_move ? std::nullopt : std::optional(context_.node.failure_domain);
+  const auto has_copy = [&](const catalog::NodeInfo& node) {
+    return node.failure_domain != excluded_domain && node.node_id != context_.membership.get_node_id() &&
+           !(is_move && node.is_draining) &&
+           std::ranges::count(entry->replicas, node.node_id, &catalog::ReplicaLocation::node_id) > 0;
+  };
   // Another copy, or a node's return, can have overtaken the notice.
   const auto node_list = context_.membership.get_nodes();
-  for (const catalog::NodeInfo& node : node_list->nodes) {
-    if (entry->replicas.size() > 1 && node.failure_domain != context_.node.failure_domain &&
-        std::ranges::count(entry->replicas, node.node_id, &catalog::ReplicaLocation::node_id) > 0) {
-      return {};
-    }
+  if (entry->replicas.size() < 2 || std::ranges::none_of(node_list->nodes, has_copy)) {
+    const FileRecord file{entry->file_id, entry->size, entry->adler32};
+    const auto reader =
+        FTA_TRY(client_.open_reader(file, {{replica_id, context_.membership.get_node_id()}}, 0, file.size));
+    const auto writer = FTA_TRY(client_.open_writer(file, info->space_class, excluded_domain));
+    FTA_TRY(read_all(*reader, [&](std::string_view part) { return writer->write(part); }));
+    FTA_TRY(writer->finish());
+    ++local_.counters.copied_replica_count;
   }
-  const FileRecord file{entry->file_id, entry->size, entry->adler32};
-  const auto reader =
-      FTA_TRY(client_.open_reader(file, {{replica_id, context_.membership.get_node_id()}}, 0, file.size));
-  const auto writer = FTA_TRY(client_.open_writer(file, info->space_class, context_.node.failure_domain));
-  FTA_TRY(read_all(*reader, [&](std::string_view part) { return writer->write(part); }));
-  FTA_TRY(writer->finish());
-  ++local_.counters.copied_replica_count;
+  if (is_move) {
+    FTA_TRY(context_.get_catalog().call(
+        catalog::RequestReplicaEviction{context_.membership.get_incarnation(), entry->file_id}));
+  }
   return {};
 }
 

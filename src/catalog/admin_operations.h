@@ -120,8 +120,12 @@ struct StageRequestRow {
   double created_at_s = 0;
   int64_t file_count = 0;
   int64_t waiting_count = 0;
+  int64_t waiting_bytes = 0;
   int64_t pinned_count = 0;
-  FTA_FIELDS(StageRequestRow, request_id, user, created_at_s, file_count, waiting_count, pinned_count)
+  int64_t pinned_bytes = 0;
+  std::optional<double> drive_time_s;  // For one drive to read the waiting files. Only kOwnRequestsTarget sets it.
+  FTA_FIELDS(StageRequestRow, request_id, user, created_at_s, file_count, waiting_count, waiting_bytes, pinned_count,
+             pinned_bytes, drive_time_s)
 };
 
 // The requests that have a waiting or pinned file, from the oldest.
@@ -129,7 +133,8 @@ struct ListStageRequests {
   FTA_OPERATION(list_stage_requests, bulk, std::vector<StageRequestRow>)
   std::string user;  // Empty: all.
   int limit = 100'000;
-  FTA_FIELDS(ListStageRequests, user, limit)
+  std::string request_id;  // Empty: all.
+  FTA_FIELDS(ListStageRequests, user, limit, request_id)
 };
 
 // For buffer nodes. See NodeInfo::is_draining.
@@ -197,6 +202,10 @@ struct WaitReason {
   FTA_FIELDS(WaitReason, job, code, detail, waiting_s)
 };
 
+// These serve ExplainFile and ListStageRequests to users, for their paths and their own requests.
+inline constexpr const char* kExplainTarget = "/api/files/explain";
+inline constexpr const char* kOwnRequestsTarget = "/api/files/requests";
+
 // One reason for each queued job of the file. Errors: is_a_directory.
 struct ExplainFile {
   FTA_OPERATION(explain_file, single, std::vector<WaitReason>)
@@ -236,6 +245,18 @@ struct ListLostFiles {
   FileId after_file_id;
   int limit = 10'000;
   FTA_FIELDS(ListLostFiles, after_file_id, limit)
+};
+
+struct TapeUsage {
+  int64_t live_bytes = 0;
+  int64_t free_bytes = 0;  // On the tapes that can be written.
+  FTA_FIELDS(TapeUsage, live_bytes, free_bytes)
+};
+
+// Not an operator call: it serves the quota properties of PROPFIND.
+struct GetTapeUsage {
+  FTA_OPERATION(get_tape_usage, single, TapeUsage)
+  FTA_FIELDS(GetTapeUsage)
 };
 
 // Not an operator call: any user who may list `path` can ask, at /api/files/usage.

@@ -119,4 +119,12 @@ struct EvictReplicas {
   FTA_FIELDS(EvictReplicas, incarnation, replicas)
 };
 
+// Lets the node evict its replica of a pinned file once another node has one, which then holds the pin.
+struct RequestReplicaEviction {
+  FTA_OPERATION(request_replica_eviction, single, Empty)
+  Incarnation incarnation;
+  FileId file_id;
+  FTA_FIELDS(RequestReplicaEviction, incarnation, file_id)
+};
+
 }  // namespace fta::catalog

@@ -10,7 +10,7 @@ namespace {
 struct NameOptions {
   std::string path = "/";
   std::string destination;
-  bool is_long = false;
+  ListOptions list;
   bool may_replace = false;
   int max_depth = 1;
 };
@@ -57,10 +57,15 @@ void add_transfer_commands(CLI::App& app, CommandSet& commands) {
 void add_name_commands(CLI::App& app, CommandSet& commands) {
   auto& options = commands.make_options<NameOptions>();
   CLI::App& list = commands.add_command(app, "ls", "List a directory", [&](const Session& session) {
-    return list_entries(session, options.path, options.is_long);
+    return list_entries(session, options.path, options.list);
   });
   add_path(list, options.path);
-  list.add_flag("-l,--long", options.is_long, "Show locality, size and time");
+  list.add_flag("-l,--long", options.list.is_long, "Show locality, size and time");
+  list.add_flag("-R,--recursive", options.list.is_recursive, "List everything below PATH, with full paths");
+  list.add_option("--locality", options.list.localities, "Only the files with one of these localities")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->transform(CLI::IsMember({"DISK", "DISK_AND_TAPE", "TAPE", "NONE", "UNAVAILABLE", "LOST"}, CLI::ignore_case));
 
   CLI::App& stat = commands.add_command(app, "stat", "Show a file's locality, checksum and tape copies",
                                         [&](const Session& session) { return show_entry(session, options.path); });
@@ -114,6 +119,11 @@ void add_stage_commands(CLI::App& app, CommandSet& commands) {
   release.add_option("--request", options.request_id, "Only drop this request's pins; without paths, end the request")
       ->type_name("ID")
       ->check(reject_empty_value);
+  commands.add_command(app, "requests", "List your stage requests with waiting or pinned files",
+                       [](const Session& session) {
+                         return session.print_rows(session.client.call<catalog::ListStageRequests::Response>(
+                             catalog::kOwnRequestsTarget, catalog::ListStageRequests{}));
+                       });
   for (CLI::App* command : {&stage, &release})
     command->add_flag("-r,--recursive")->description("No effect: directories are always expanded");
 }

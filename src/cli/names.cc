@@ -1,6 +1,7 @@
 #include "cli/names.h"
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <deque>
 
 #include "cli/walk.h"
 #include "common/path.h"
@@ -35,8 +36,8 @@ json::object describe_entry(const std::string& path, const catalog::Entry& entry
   return description;
 }
 
-std::string format_entry(const catalog::Entry& entry, bool is_long) {
-  std::string name = escape_for_terminal(entry.name) + (entry.is_directory ? "/" : "");
+std::string format_entry(const std::string& label, const catalog::Entry& entry, bool is_long) {
+  std::string name = escape_for_terminal(label) + (entry.is_directory ? "/" : "");
   if (!is_long) return name;
   const std::string state = !entry.is_directory  ? format_locality(entry.locality)
                             : entry.is_protected ? "protected"
@@ -47,21 +48,35 @@ std::string format_entry(const catalog::Entry& entry, bool is_long) {
 
 }  // namespace
 
-Status list_entries(const Session& session, const std::string& path, bool is_long) {
+Status list_entries(const Session& session, const std::string& path, const ListOptions& options) {
   const catalog::Entry root = FTA_TRY(session.client.get_entry(path));
   const char* separator = "";
-  const auto print_entry = [&](const catalog::Entry& entry) -> Status {
+  const auto print_entry = [&](const std::string& entry_path, const catalog::Entry& entry) {
+    if (!options.localities.empty() &&
+        (entry.is_directory || std::ranges::count(options.localities, format_locality(entry.locality)) == 0))
+      return;
     if (session.is_json) {
-      const std::string entry_path = root.is_directory ? join_path(path, entry.name) : path;
       fmt::print("{}{}", std::exchange(separator, ",\n"), json::serialize(describe_entry(entry_path, entry)));
     } else {
-      fmt::print("{}\n", format_entry(entry, is_long));
+      fmt::print("{}\n", format_entry(options.is_recursive ? entry_path : entry.name, entry, options.is_long));
     }
-    return {};
   };
   if (session.is_json) fmt::print("[");
-  const bool is_names_only = !is_long && !session.is_json;
-  FTA_TRY(root.is_directory ? session.client.list_directory(path, print_entry, {}, is_names_only) : print_entry(root));
+  const bool is_names_only = !options.is_long && !session.is_json && options.localities.empty();
+  std::deque<std::string> directories;
+  root.is_directory ? directories.push_back(path) : print_entry(path, root);
+  for (; !directories.empty(); directories.pop_front()) {
+    const std::string& directory = directories.front();
+    const auto visit_entry = [&](const catalog::Entry& entry) -> Status {
+      std::string entry_path = join_path(directory, entry.name);
+      print_entry(entry_path, entry);
+      if (options.is_recursive && entry.is_directory) directories.push_back(std::move(entry_path));
+      return {};
+    };
+    Status status = session.client.list_directory(directory, visit_entry, {}, is_names_only);
+    // A subdirectory can be deleted during the listing.
+    if (!status && (status.error().code != ErrorCode::not_found || directory == path)) return status;
+  }
   if (session.is_json) fmt::print("]\n");
   return {};
 }

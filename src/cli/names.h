@@ -6,7 +6,13 @@
 
 namespace fta::cli {
 
-Status list_entries(const Session& session, const std::string& path, bool is_long);
+struct ListOptions {
+  bool is_long = false;
+  bool is_recursive = false;
+  std::vector<std::string> localities;  // In upper case. Empty: all files, and the directories.
+};
+
+Status list_entries(const Session& session, const std::string& path, const ListOptions& options);
 Status show_entry(const Session& session, const std::string& path);
 Status show_usage(const Session& session, const std::string& path, int max_depth);
 Status move_entry(const Session& session, const std::string& source, const std::string& typed_destination,

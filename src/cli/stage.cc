@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/join.hpp>
 #include <unordered_set>
 
+#include "cli/recall_reporter.h"
 #include "cli/walk.h"
 
 namespace fta::cli {
@@ -77,13 +78,16 @@ Status wait_for_recalls(const Session& session, const std::vector<std::string>& 
   std::map<std::string, std::unordered_set<std::string>> finished_paths_by_request;  // Of the unfinished requests.
   for (const std::string& request_id : request_ids) finished_paths_by_request[request_id];
   const client::CallOptions options = session.make_transfer_options(progress);
+  RecallReporter reporter(session.client, progress);
   return session.wait_until("the recall from tape", [&]() -> Result<bool> {
+    std::map<std::string, std::string> waiting_paths;
     for (auto request = finished_paths_by_request.begin(); request != finished_paths_by_request.end();) {
       auto& [request_id, finished_paths] = *request;
       std::vector<std::string> online_paths;
       std::vector<catalog::StageFile> failed_files;
       const auto files = FTA_TRY(session.client.poll_stage_request(request_id, options));
       for (const catalog::StageFile& file : files) {
+        if (file.state == StageState::submitted) waiting_paths.try_emplace(request_id, file.path);
         if (file.state == StageState::submitted || !finished_paths.insert(file.path).second) continue;
         file.state == StageState::completed ? online_paths.push_back(file.path) : failed_files.push_back(file);
       }
@@ -91,6 +95,7 @@ Status wait_for_recalls(const Session& session, const std::vector<std::string>& 
       if (!online_paths.empty()) FTA_TRY(on_online(request_id, online_paths));
       request = finished_paths.size() >= files.size() ? finished_paths_by_request.erase(request) : std::next(request);
     }
+    reporter.report_wait(waiting_paths);
     return finished_paths_by_request.empty();
   });
 }

@@ -7,6 +7,7 @@
 
 #include "buffer/buffer_node.h"
 #include "gateway/cleanup_queue.h"
+#include "gateway/quota_cache.h"
 #include "gateway/stage_status_cache.h"
 #include "node/context.h"
 
@@ -30,6 +31,7 @@ struct Gateway {
   http::Client external_client;  // For third-party copy. It has no token of this cluster.
   CleanupQueue cleanups;
   StageStatusCache stage_statuses;
+  QuotaCache quotas;
 
   const Settings& get_settings() const { return context.config.settings; }
   catalog::Catalog& get_catalog() const { return context.get_catalog(); }

@@ -18,17 +18,23 @@ Status check_propfind_body(std::string_view body) {
   return make_error(ErrorCode::invalid_argument, "the root element of the body must be propfind");
 }
 
-std::string format_response_element(std::string_view path, const catalog::Entry& entry) {
+std::string format_response_element(std::string_view path, const catalog::Entry& entry,
+                                    const std::optional<Quota>& quota) {
   // gfal2 and davix take the last segment for the name without decoding it, so only what a URL path cannot hold is
   // escaped. The path is the only user text, and "&" is the only XML metacharacter that remains in it.
   std::string href = boost::urls::encode(path, boost::urls::pchars + boost::urls::grammar::lut_chars('/'));
   boost::replace_all(href, "&", "&amp;");
   if (entry.is_directory && path != "/") href += '/';
-  const std::string properties =
+  std::string properties =
       entry.is_directory
           ? "<D:resourcetype><D:collection/></D:resourcetype>"
           : fmt::format("<D:resourcetype/><D:getcontentlength>{}</D:getcontentlength><D:getetag>{}</D:getetag>",
                         entry.size, http::format_etag(entry.file_id));
+  if (quota) {
+    properties +=
+        fmt::format("<D:quota-used-bytes>{}</D:quota-used-bytes><D:quota-available-bytes>{}</D:quota-available-bytes>",
+                    quota->used_bytes, quota->available_bytes);
+  }
   return fmt::format(
       "<D:response><D:href>{}</D:href><D:propstat><D:prop>{}<D:getlastmodified>{}</D:getlastmodified></D:prop>"
       "<D:status>HTTP/1.1 200 OK</D:status></D:propstat></D:response>\n",

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "catalog/namespace_operations.h"
+#include "gateway/quota_cache.h"
 
 namespace fta::gateway {
 
@@ -16,6 +17,7 @@ inline constexpr std::string_view kMultistatusEnd = "</D:multistatus>\n";
 Status check_propfind_body(std::string_view body);
 
 // Returns the response element, with every supported property, of `entry` at canonical `path`.
-std::string format_response_element(std::string_view path, const catalog::Entry& entry);
+std::string format_response_element(std::string_view path, const catalog::Entry& entry,
+                                    const std::optional<Quota>& quota = {});
 
 }  // namespace fta::gateway

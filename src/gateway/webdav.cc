@@ -75,9 +75,14 @@ Status handle_propfind(const Call& call) {
   }
   FTA_TRY(check_propfind_body(FTA_TRY(call.exchange.read_body(kMaxBodyBytes))));
   const catalog::Entry entry = FTA_TRY(call.look_up_visible_entry());
+  std::optional<Quota> quota;
+  if (entry.is_directory && depth == "0") {
+    quota =
+        FTA_TRY(call.gateway.quotas.fetch_quota(call.gateway.get_catalog(), call.gateway.get_settings().tape_copies));
+  }
   StreamedResponse response(call.exchange, 207, "application/xml; charset=utf-8");
   FTA_TRY(response.append(kMultistatusStart));
-  FTA_TRY(response.append(format_response_element(call.path, entry)));
+  FTA_TRY(response.append(format_response_element(call.path, entry, quota)));
   if (entry.is_directory && depth != "0") {
     FTA_TRY(call.principal.require_permission(auth::Permission::stat, call.path));
     FTA_TRY(append_children(call, response));

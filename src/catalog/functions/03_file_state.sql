@@ -121,9 +121,10 @@ BEGIN
     LIMIT 1) source
   -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
   LEFT JOIN LATERAL (
-    SELECT request.* FROM stage_files, LATERAL (SELECT user_name, file_count, created_at_s FROM stage_requests
-                                                WHERE request_id = stage_files.request_id OFFSET 0) request
-    WHERE file_id = files.file_id ORDER BY request.user_name = ANY (blocked_users), file_count, created_at_s DESC LIMIT 1) owner ON true
+    SELECT user_name, request.*
+    FROM stage_files, LATERAL (SELECT file_count, created_at_s FROM stage_requests
+                               WHERE request_id = stage_files.request_id OFFSET 0) request
+    WHERE file_id = files.file_id ORDER BY user_name = ANY (blocked_users), file_count, created_at_s DESC LIMIT 1) owner ON true
   WHERE file_id = ANY (file_ids)
   ON CONFLICT (file_id) DO UPDATE
   SET tape_id = excluded.tape_id, position = excluded.position, user_name = excluded.user_name,

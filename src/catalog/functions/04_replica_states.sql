@@ -24,7 +24,9 @@ SELECT *, (SELECT CASE WHEN NOT is_archived THEN 'ingest'
                        WHEN replica.is_eviction_requested AND NOT is_pinned AND NOT has_archive_job
                        THEN 'eviction_requested'
                        WHEN (SELECT bool_or(is_available) FROM located_replicas
-                             WHERE file_id = replica.file_id AND replica_id + 0 < replica.replica_id) THEN 'spare'
+                             WHERE file_id = replica.file_id
+                                   AND (is_eviction_requested, replica_id)
+                                       < (replica.is_eviction_requested, replica.replica_id)) THEN 'spare'
                        WHEN is_pinned THEN 'recall' WHEN has_archive_job THEN 'repack_queued' ELSE 'cached' END
            FROM file_safety WHERE has_key(file_id, replica.file_id)) state
 FROM replicas replica;

@@ -59,6 +59,7 @@ DECLARE
 BEGIN
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   UPDATE nodes SET is_draining = (request->'is_draining')::boolean WHERE name = ANY (names);
+  PERFORM start_repair(node_id) FROM nodes WHERE name = ANY (names);  -- Its notices move the pinned files.
   RETURN make_item_count((SELECT count(*) FROM nodes WHERE name = ANY (names)));
 END $$;
 

@@ -44,7 +44,7 @@ BEGIN
     WHEN usable_drive_ids = '{}' THEN describe_wait('no_drive', 'no drive in the library of tape %s is up; see `fta drive ls`', tape.name)
     WHEN tape.retry_at_s > get_time() THEN describe_wait('tape_failed', 'mounting tape %s failed; it is tried again shortly', tape.name)
     WHEN job.user_name = ANY (get_blocked_users())
-    THEN describe_wait('user_blocked', 'the pins of %s fill that user''s share of the buffer; release files that have been read', job.user_name)
+    THEN describe_wait('user_blocked', 'its user''s pins fill that user''s share of the buffer; release files that have been read')
     WHEN (SELECT true FROM node_reports
           WHERE is_alive AND is_ready AND NOT is_draining
                 AND (job.size <= (report->'buffer'->format('max_%s_file_bytes', space_class))::bigint
@@ -72,7 +72,7 @@ BEGIN
       FROM archive_jobs WHERE file_id = id
       UNION ALL SELECT 'recall', created_at_s, explain_recall_job(recall_jobs) FROM recall_jobs WHERE file_id = id
       UNION ALL SELECT 'pin', (SELECT created_at_s FROM stage_requests WHERE request_id = stage_files.request_id), describe_wait(
-        'no_pin_budget', 'it is on disk, but pins fill the recall share, or the share of %s; release files that have been read', user_name)
+        'no_pin_budget', 'it is on disk, but pins fill the recall share, or its user''s share; release files that have been read')
       FROM stage_files WHERE file_id = id AND state = 'submitted' AND (SELECT is_on_disk FROM file_states WHERE file_id = id)) jobs
     ORDER BY job));
 END $$;

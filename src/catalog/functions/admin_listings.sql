@@ -52,16 +52,31 @@ BEGIN
 END $$;
 
 CREATE FUNCTION list_stage_requests(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE request_ids uuid[] := ARRAY[get_request_id(request)];
 BEGIN
+  IF nullif(request->>'request_id', '') IS NULL THEN
+    request_ids := ARRAY(SELECT DISTINCT request_id
+                         FROM (SELECT request_id FROM stage_files WHERE file_id IS NOT NULL OFFSET 0) open);
+  END IF;
   RETURN to_jsonb(ARRAY(
-    SELECT (SELECT to_jsonb(active) || jsonb_build_object('request_id', replace(request_id::text, '-', ''), 'user', user_name,
-                                                          'created_at_s', created_at_s, 'file_count', file_count)
-            FROM stage_requests WHERE request_id = active.id)
-    FROM (SELECT request_id id, count(*) FILTER (WHERE state = 'submitted') waiting_count,
-                 count(*) FILTER (WHERE state = 'completed') pinned_count
-          FROM (SELECT request_id, state FROM stage_files WHERE file_id IS NOT NULL AND request->>'user' IN ('', user_name) OFFSET 0) open
-          GROUP BY request_id) active
-    ORDER BY (SELECT created_at_s FROM stage_requests WHERE request_id = active.id) LIMIT (request->>'limit')::int));
+    SELECT to_jsonb(totals) || jsonb_build_object('request_id', replace(request_id::text, '-', ''), 'user', user_name,
+                                                  'created_at_s', created_at_s, 'file_count', file_count)
+    FROM stage_requests, LATERAL (
+      SELECT count(*) FILTER (WHERE state = 'submitted') waiting_count,
+             coalesce(sum(size) FILTER (WHERE state = 'submitted'), 0) waiting_bytes,
+             count(pin_expires_at_s) pinned_count,
+             coalesce(sum(size) FILTER (WHERE pin_expires_at_s IS NOT NULL), 0) pinned_bytes
+      FROM stage_files WHERE request_id = stage_requests.request_id) totals
+    WHERE request_id = ANY (request_ids) AND request->>'user' IN ('', user_name)
+    ORDER BY created_at_s LIMIT (request->>'limit')::int));
+END $$;
+
+CREATE FUNCTION get_tape_usage(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_build_object(
+            'live_bytes', sum(live_bytes),
+            'free_bytes', sum(capacity_bytes - end_position) FILTER (WHERE state IN ('scratch', 'filling')))
+          FROM tape_states);
 END $$;
 
 CREATE FUNCTION list_storage_classes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$

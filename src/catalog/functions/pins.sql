@@ -7,6 +7,17 @@ BEGIN
   RETURN (SELECT blocked_users || over_budget_users FROM scheduler_state);
 END $$;
 
+-- The name under which a new request's jobs and pins are counted. Once a user's pins approach its limit, its requests
+-- for one file count as those of a second user, so that a stalled large request does not stop a small download.
+CREATE FUNCTION select_pin_account(owner text, file_count bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF file_count <> 1 THEN RETURN owner; END IF;
+  RETURN CASE WHEN owner = ANY (get_blocked_users())
+                   OR (SELECT sum(byte_count) FROM queue_totals WHERE kind = 'pin' AND user_name = owner)
+                      > (SELECT pin_limit_bytes / 2 FROM scheduler_state)
+              THEN owner || ' (single files)' ELSE owner END;
+END $$;
+
 -- True if the recall share of some node would still take a file of `file_bytes` with `added_ids` pinned too, which
 -- makes `pin_count` pins. The nodes' reports lag, so they decide only when the pins are too many to add up.
 CREATE FUNCTION leaves_recall_space(added_ids bigint[], pin_count bigint, file_bytes bigint) RETURNS boolean

@@ -22,7 +22,8 @@ BEGIN
       SELECT notice FROM (
         SELECT notice_id, replica_id, file_id,
                CASE WHEN state = 'cached' AND is_file_popular(file_id) THEN 'popular' ELSE state END state,
-               state IN ('ingest', 'repack') AND needs_copy(file_id, node) needs_copy
+               CASE WHEN state = 'recall' THEN (SELECT is_draining FROM nodes WHERE node_id = node)
+                    ELSE state IN ('ingest', 'repack') AND needs_copy(file_id, node) END needs_copy
         FROM (SELECT * FROM replica_notices
               WHERE node_id = node AND notice_id IS DISTINCT FROM deferred_ids[width_bucket(notice_id, deferred_ids)]
               ORDER BY notice_id LIMIT row_limit) notices,
@@ -220,4 +221,16 @@ BEGIN
     SELECT CASE WHEN node IS NULL THEN make_fenced_error('incarnation')
                 ELSE get_replica_states(request, ordered_ids) END
     FROM ROWS FROM (jsonb_array_elements(requests), unnest(node_ids)) calls (request, node));
+END $$;
+
+CREATE FUNCTION request_replica_eviction(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  node int := lock_incarnation(request);
+  id bigint := request->>'file_id';
+BEGIN
+  IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
+  PERFORM lock_files(ARRAY[id]);
+  UPDATE replicas SET is_eviction_requested = (node_id = node) WHERE has_key(file_id, id);
+  PERFORM notify_replicas(ARRAY[id]);
+  RETURN '{}';
 END $$;

@@ -71,6 +71,7 @@ DECLARE
   id uuid := get_request_id(request);
   owner text := request->>'user';
   file_count bigint := request->>'request_file_count';
+  account text := select_pin_account(owner, file_count);
   paths jsonb := jsonb_path_query_array(request, '$.files[*].path');
   entry_ids bigint[] := resolve_paths(to_text_array(paths));
   waiting_ids bigint[];
@@ -96,13 +97,13 @@ BEGIN
   ), added AS (
     INSERT INTO stage_files (request_id, path_key, path, other_spellings, user_name, file_id, size, pin_lifetime_s, state, finished_at_s, error)
     SELECT id, md5(target->>'path')::uuid, coalesce(nullif(target->>'requested_path', ''), target->>'path'),
-           nullif(target->'other_spellings', 'null'), owner, CASE WHEN error IS NULL THEN entry_id END, size, (target->'pin_lifetime_s')::float8,
+           nullif(target->'other_spellings', 'null'), account, CASE WHEN error IS NULL THEN entry_id END, size, (target->'pin_lifetime_s')::float8,
            CASE WHEN error IS NULL THEN 'submitted' ELSE 'failed' END, CASE WHEN error IS NOT NULL THEN get_time() END, error
     FROM targets ON CONFLICT DO NOTHING RETURNING file_id
   )
   SELECT array_agg(file_id) INTO waiting_ids FROM added WHERE file_id IS NOT NULL;
   IF is_new THEN PERFORM record_dataset_requests(waiting_ids); END IF;
-  PERFORM queue_staged_files(waiting_ids, owner, file_count);
+  PERFORM queue_staged_files(waiting_ids, account, file_count);
   RETURN '{}';
 END $$;
 
@@ -167,7 +168,8 @@ BEGIN
   IF refusal->>'error_code' <> 'not_found' THEN RETURN refusal; END IF;
   file_ids := lock_files(resolve_paths(to_text_array(request->'paths')));
   UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL
-  WHERE file_id = ANY (file_ids) AND state = 'completed' AND request->>'user' IN ('', user_name);
+  WHERE file_id = ANY (file_ids) AND state = 'completed'
+        AND request->>'user' IN ('', (SELECT user_name FROM stage_requests WHERE request_id = stage_files.request_id));
   UPDATE replicas SET is_eviction_requested = true
   WHERE file_id = ANY (file_ids) AND NOT (SELECT is_pinned FROM file_states WHERE file_id = replicas.file_id)
         AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested', 'repack_queued');
