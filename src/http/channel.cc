@@ -31,6 +31,7 @@ class ChannelEndpoint {
   virtual void send(std::string_view data) = 0;
   virtual void request_close(const char* reason) = 0;
   virtual void mark_authenticated() = 0;
+  virtual bool is_authenticated() const = 0;
 };
 
 namespace {
@@ -39,11 +40,42 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 using Tcp = asio::ip::tcp;
 using Executor = asio::io_context::executor_type;
-using TcpSocket = Tcp::socket::rebind_executor<Executor>::other;
+using AsioSocket = Tcp::socket::rebind_executor<Executor>::other;
+
+// Asio wakes the loop's thread to complete each write, even one that succeeded at once. This socket can complete it on
+// the writer's thread instead.
+class TcpSocket : public AsioSocket {
+ public:
+  using AsioSocket::AsioSocket;
+
+  // Applies to the next write only, which bounds the recursion. Its handler must be safe to call on this thread.
+  void set_inline_completion(bool is_allowed) { may_complete_inline_ = is_allowed; }
+
+  template <class Buffers, class Handler>
+  void async_write_some(const Buffers& buffers, Handler&& handler) {
+    if (std::exchange(may_complete_inline_, false) && non_blocking()) {
+      beast::error_code error;
+      const size_t byte_count = write_some(buffers, error);
+      if (!error) return std::decay_t<Handler>(std::forward<Handler>(handler))(error, byte_count);
+    }
+    AsioSocket::async_write_some(buffers, std::forward<Handler>(handler));
+  }
+
+ private:
+  bool may_complete_inline_ = false;
+};
+
+// Beast finds it by argument-dependent lookup.
+template <class Handler>
+void async_teardown(beast::role_type role, TcpSocket& socket, Handler&& handler) {
+  beast::websocket::async_teardown(role, static_cast<AsioSocket&>(socket), std::forward<Handler>(handler));
+}
+
 using TlsSocket = beast::ssl_stream<TcpSocket>;
 
 constexpr double kConnectTimeoutS = 3;
 constexpr double kAuthenticationTimeoutS = 15;
+constexpr double kContendedAuthenticationTimeoutS = 2;
 constexpr double kAcceptRetryDelayS = 0.05;
 constexpr size_t kMaxUnauthenticatedBytes = 16 << 10;
 constexpr size_t kMaxMessageBytes = size_t{1} << 30;
@@ -132,7 +164,7 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
     if (std::exchange(is_writing_, true)) return;
     lock.unlock();
     if (!executor_.inner.running_in_this_thread() && should_write_directly()) {
-      if (const std::unique_lock stream_lock(*executor_.mutex, std::try_to_lock); stream_lock) return write_message();
+      if (const std::unique_lock stream_lock(*executor_.mutex, std::try_to_lock); stream_lock) return write_directly();
     }
     asio::post(executor_, [self = this->shared_from_this()] { self->write_message(); });
   }
@@ -144,7 +176,10 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
   void mark_authenticated() override {
     stream_.read_message_max(kMaxMessageBytes);
     timer_.cancel();
+    is_authenticated_ = true;
   }
+
+  bool is_authenticated() const override { return is_authenticated_; }
 
  private:
   static constexpr bool kHasTls = std::is_same_v<Socket, TlsSocket>;
@@ -176,6 +211,9 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
   void secure_socket([[maybe_unused]] asio::ssl::stream_base::handshake_type side, const std::function<void()>& step) {
     set_timeout(kAuthenticationTimeoutS);
     configure_socket(beast::get_lowest_layer(stream_).native_handle());
+    beast::error_code error;
+    beast::get_lowest_layer(stream_).non_blocking(true, error);
+    if (error) return close(error.message());
     if constexpr (kHasTls) {
       stream_.next_layer().async_handshake(side, continue_with(step));
     } else {
@@ -198,6 +236,12 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
     received_.clear();
     if (received_.capacity() > kRetainedBufferBytes) received_.shrink_to_fit();
     read_message();
+  }
+
+  void write_directly() {
+    beast::get_lowest_layer(stream_).set_inline_completion(true);
+    write_message();
+    beast::get_lowest_layer(stream_).set_inline_completion(false);
   }
 
   void write_message() {
@@ -232,18 +276,23 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
   std::mutex mutex_;
   std::string unsent_;
   bool is_writing_ = false;
+  std::atomic<bool> is_authenticated_ = false;
 };
 
 // Wraps `socket`, with TLS unless `tls` is null, and passes the result to `start` on the socket's thread.
 template <class Start>
-void start_web_socket(TcpSocket socket, const TlsContext& tls, std::shared_ptr<ChannelHandler> handler, Start start) {
+std::shared_ptr<ChannelEndpoint> start_web_socket(TcpSocket socket, const TlsContext& tls,
+                                                  std::shared_ptr<ChannelHandler> handler, Start start) {
   const Executor executor = socket.get_executor();
-  const auto post_start = [&](auto endpoint) { asio::post(executor, [=] { start(*endpoint); }); };
+  const auto post_start = [&](auto endpoint) {
+    asio::post(executor, [=] { start(*endpoint); });
+    return endpoint;
+  };
   if (!tls) return post_start(std::make_shared<WebSocket<TcpSocket>>(std::move(handler), std::move(socket)));
   const auto snapshot = tls->get_snapshot();
   SSL_CTX_up_ref(snapshot.get());
   asio::ssl::context context(snapshot.get());  // The stream takes its own reference.
-  post_start(std::make_shared<WebSocket<TlsSocket>>(std::move(handler), std::move(socket), context));
+  return post_start(std::make_shared<WebSocket<TlsSocket>>(std::move(handler), std::move(socket), context));
 }
 
 }  // namespace
@@ -261,12 +310,45 @@ void Channel::mark_authenticated() const {
 }
 
 struct EventLoop::Implementation {
+  struct Handshake {
+    std::weak_ptr<ChannelEndpoint> endpoint;
+    double accepted_at_s = 0;
+  };
+
+  void remove_finished_handshakes() {
+    std::erase_if(handshakes, [](const Handshake& handshake) {
+      const auto endpoint = handshake.endpoint.lock();
+      return !endpoint || endpoint->is_authenticated();
+    });
+  }
+
+  // Does nothing if one has finished meanwhile.
+  void close_oldest_handshake() {
+    remove_finished_handshakes();
+    if (handshakes.size() < max_handshake_count) return;
+    Channel(handshakes.front().endpoint).close();
+    handshakes.pop_front();
+  }
+
+  // At the limit, further connections wait in the kernel's backlog, and the oldest makes room once it has had time for
+  // a handshake. So silent peers cannot hold the port, and many nodes that connect at once do not displace each other.
+  bool can_accept_connection() {
+    if (handshakes.size() < max_handshake_count) return true;
+    remove_finished_handshakes();
+    return handshakes.size() < max_handshake_count ||
+           get_monotonic_s() >= handshakes.front().accepted_at_s + kContendedAuthenticationTimeoutS;
+  }
+
   void accept_connection(EventLoop& loop) {
+    if (!can_accept_connection()) return loop.schedule(kAcceptRetryDelayS, [this, &loop] { accept_connection(loop); });
     acceptor->async_accept([this, &loop](beast::error_code error, Tcp::socket socket) {
       if (error) return loop.schedule(kAcceptRetryDelayS, [this, &loop] { accept_connection(loop); });
       asio::io_context& context = contexts[accepted_count++ % contexts.size()];
-      start_web_socket(TcpSocket(context, acceptor->local_endpoint().protocol(), socket.release()), server_tls,
-                       create_handler(), [](auto& endpoint) { endpoint.accept(); });
+      const auto accepted =
+          start_web_socket(TcpSocket(context, acceptor->local_endpoint().protocol(), socket.release()), server_tls,
+                           create_handler(), [](auto& endpoint) { endpoint.accept(); });
+      if (handshakes.size() == max_handshake_count) close_oldest_handshake();
+      handshakes.push_back({accepted, get_monotonic_s()});
       accept_connection(loop);
     });
   }
@@ -276,6 +358,8 @@ struct EventLoop::Implementation {
   TlsContext server_tls;
   std::function<std::shared_ptr<ChannelHandler>()> create_handler;
   size_t accepted_count = 0;
+  size_t max_handshake_count = 0;
+  std::deque<Handshake> handshakes;  // For thread 0. Includes each accepted connection that has not authenticated.
   std::map<std::string, TlsContext> client_tls_by_ca_file;  // For thread 0.
   std::vector<std::jthread> threads;
 };
@@ -315,6 +399,7 @@ Result<int> EventLoop::listen(const ChannelListenOptions& options,
   if (!options.tls_certificate_file.empty()) {
     self.server_tls = FTA_TRY(create_server_tls_context(options.tls_certificate_file, options.tls_key_file));
   }
+  self.max_handshake_count = options.max_unauthenticated_count;
   self.create_handler = std::move(create_handler);
   try {
     asio::io_context& context = self.contexts.front();

@@ -54,6 +54,7 @@ struct ChannelListenOptions {
   int port = 0;                      // Zero selects a free one.
   std::string tls_certificate_file;  // Empty for no TLS.
   std::string tls_key_file;
+  size_t max_unauthenticated_count = 512;  // Connections before mark_authenticated. At least 1.
 };
 
 // Thread-safe. Its destruction closes all its connections.
