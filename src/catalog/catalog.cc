@@ -22,10 +22,12 @@ Catalog::Catalog(const ClusterConfig& config, CatalogOptions options)
 Catalog::~Catalog() = default;
 
 Result<json::value> Catalog::call_function(const std::string& function, Lane lane, const std::string& request,
-                                           std::optional<double> timeout_s) {
+                                           std::optional<double> timeout_s, Durability durability) {
   const double deadline_s = get_monotonic_s() + timeout_s.value_or(default_timeout_s_);
   Result<json::value> response =
-      transport_->execute_with_retries({.name = function, .lane = lane, .user = current_user}, request, deadline_s)
+      transport_
+          ->execute_with_retries({.name = function, .lane = lane, .durability = durability, .user = current_user},
+                                 request, deadline_s)
           .and_then(parse_response);
   report_progress();
   if (!response && response.error().code == ErrorCode::unavailable) report_outage();

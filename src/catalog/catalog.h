@@ -49,13 +49,14 @@ class Catalog {
   // still commit later; after any other error it has changed nothing. Strings must be valid UTF-8 without NUL.
   template <class Operation>
   Result<typename Operation::Response> call(const Operation& operation, std::optional<double> timeout_s = {}) {
-    const json::value response =
-        FTA_TRY(call_function(Operation::kFunction, Operation::kLane, format_json(operation), timeout_s));
+    const json::value response = FTA_TRY(call_function(Operation::kFunction, Operation::kLane, format_json(operation),
+                                                       timeout_s, get_durability<Operation>()));
     return from_json<typename Operation::Response>(response);
   }
 
   Result<json::value> call_function(const std::string& function, Lane lane, const std::string& request,
-                                    std::optional<double> timeout_s = {});
+                                    std::optional<double> timeout_s = {},
+                                    Durability durability = Durability::immediate);
 
   // Runs a statement that cannot be part of a transaction, once, with no timeout and no fencing. It must not change any
   // row. After `stop` is requested it can continue on the server.

@@ -72,6 +72,7 @@ struct PathLocality {
 // Answers in the order of `paths`.
 struct GetLocalities {
   FTA_OPERATION(get_localities, bulk, std::vector<PathLocality>)
+  static constexpr Durability kDurability = Durability::deferred;
   std::vector<std::string> paths;
   FTA_FIELDS(GetLocalities, paths)
 };

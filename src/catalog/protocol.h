@@ -32,6 +32,7 @@ struct MessageHeader {
   int64_t call_id = 0;
   // For a call.
   Lane lane = Lane::batched;
+  Durability durability = Durability::immediate;
   std::string user;
   int64_t timeout_ms = 0;
   // For an answer. The error is that of the transaction; an error that the function returned is in the body.
@@ -39,7 +40,8 @@ struct MessageHeader {
   std::string term_id;
   int64_t lsn = 0;  // Zero if the term has no position yet.
   size_t body_bytes = 0;
-  FTA_FIELDS(MessageHeader, kind, name, call_id, lane, user, timeout_ms, error_code, term_id, lsn, body_bytes)
+  FTA_FIELDS(MessageHeader, kind, name, call_id, lane, durability, user, timeout_ms, error_code, term_id, lsn,
+             body_bytes)
 };
 
 struct Hello {

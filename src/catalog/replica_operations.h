@@ -46,6 +46,7 @@ struct ReplicaNotice {
 // Confirm a `removed` notice only when the unlink is durable, or the replica is absent.
 struct PollReplicaNotices {
   FTA_OPERATION(poll_replica_notices, paced, std::vector<ReplicaNotice>)
+  static constexpr Durability kDurability = Durability::deferred;
   Incarnation incarnation;
   std::vector<int64_t> confirmed_notice_ids;
   std::vector<int64_t> deferred_notice_ids;  // Received and not yet confirmable; not returned again.

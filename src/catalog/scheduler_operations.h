@@ -91,7 +91,8 @@ struct SchedulerView {
 // Folds the writers' deltas into the summaries. Returns a snapshot unless `last_tick` is the latest tick. Call it
 // at least once a second, from one thread: status counts and pin budgets depend on it too.
 struct GetSchedulerView {
-  FTA_OPERATION(get_scheduler_view, unreplicated, SchedulerView)
+  FTA_OPERATION(get_scheduler_view, tick, SchedulerView)
+  static constexpr Durability kDurability = Durability::unreplicated;
   Term term;
   int64_t last_tick = 0;
   int64_t pin_limit_bytes = 0;  // The recall share of the live buffer nodes. Zero until one has reported.
@@ -122,7 +123,8 @@ constexpr int64_t kSmallRequestFileCount = 10;
 
 // A decision that no longer applies is skipped; the next view shows what took effect.
 struct ApplyDecisions {
-  FTA_OPERATION(apply_decisions, unreplicated, Empty)
+  FTA_OPERATION(apply_decisions, tick, Empty)
+  static constexpr Durability kDurability = Durability::unreplicated;
   Term term;
   std::vector<MountDecision> mounts;
   std::vector<MountId> stopped_mount_ids;

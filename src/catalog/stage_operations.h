@@ -71,6 +71,7 @@ struct StageChanges {
 // The files that have changed since the call that returned `version`. Errors: not_found.
 struct GetStageChanges {
   FTA_OPERATION(get_stage_changes, paced, StageChanges)
+  static constexpr Durability kDurability = Durability::deferred;
   std::string request_id;
   std::string user;
   std::string version;
@@ -101,6 +102,7 @@ struct DeleteStageRequest {
 // the files and asks their nodes to evict them; item_count is then the number of replicas that are to be evicted.
 struct ReleaseFiles {
   FTA_OPERATION(release_files, single, ItemCount)
+  static constexpr Durability kDurability = Durability::deferred;
   std::string request_id;
   std::string user;
   std::vector<std::string> paths;

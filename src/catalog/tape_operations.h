@@ -109,6 +109,7 @@ struct MountOrder {
 // answer has been revoked. The answer can still list a mount that ended concurrently; mount ids only grow.
 struct SyncDrives {
   FTA_OPERATION(sync_drives, single, std::vector<MountOrder>)
+  static constexpr Durability kDurability = Durability::deferred;
   Incarnation incarnation;
   std::vector<DriveStatus> statuses;
   FTA_FIELDS(SyncDrives, incarnation, statuses)
@@ -123,6 +124,7 @@ struct MountedTape {
 // Precondition: the caller holds the cartridge's lock (R6). Validates the mount and reads the end of data.
 struct BeginMount {
   FTA_OPERATION(begin_mount, batched, MountedTape)
+  static constexpr Durability kDurability = Durability::deferred;
   MountId mount_id;
   FTA_FIELDS(BeginMount, mount_id)
 };
@@ -130,6 +132,7 @@ struct BeginMount {
 // Returns the mount's claims to the queue. The tape may stay loaded. Succeeds if the mount has already ended.
 struct EndMount {
   FTA_OPERATION(end_mount, batched, Empty)
+  static constexpr Durability kDurability = Durability::deferred;
   MountId mount_id;
   DriveStatus status;
   bool is_tape_full = false;
@@ -179,6 +182,7 @@ struct ArchiveClaim {
 // replica is on one of local_node_ids.
 struct ClaimArchiveJobs {
   FTA_OPERATION(claim_archive_jobs, paced, ArchiveClaim)
+  static constexpr Durability kDurability = Durability::deferred;
   MountId mount_id;
   ClaimId claim_id;  // From the IdGenerator; identifies a retry.
   double max_bypass_s = 0;
@@ -223,6 +227,7 @@ struct Segment {
 // with or without segments. A segment whose file was deleted becomes dead bytes. Errors: fenced.
 struct RecordSegments {
   FTA_OPERATION(record_segments, paced, Empty)
+  static constexpr Durability kDurability = Durability::deferred;
   MountId mount_id;
   int64_t generation = 0;
   int64_t start_position = 0;
@@ -243,6 +248,7 @@ struct RecallJob {
 // until a buffer node publishes its file, so the caller skips the jobs that it has in progress.
 struct GetRecallJobs {
   FTA_OPERATION(get_recall_jobs, batched, std::vector<RecallJob>)
+  static constexpr Durability kDurability = Durability::deferred;
   MountId mount_id;
   int64_t start_position = 0;
   int limit = 0;
@@ -269,6 +275,7 @@ struct PrefetchOffer {
 // `position` on the mount's tape. The mount may publish them like recalls.
 struct GetPrefetchOffer {
   FTA_OPERATION(get_prefetch_offer, batched, PrefetchOffer)
+  static constexpr Durability kDurability = Durability::deferred;
   MountId mount_id;
   int64_t position = 0;
   FTA_FIELDS(GetPrefetchOffer, mount_id, position)
@@ -322,6 +329,7 @@ struct ListTapes {
 // One page of a tape's live segments in position order.
 struct ListSegments {
   FTA_OPERATION(list_segments, batched, std::vector<Segment>)
+  static constexpr Durability kDurability = Durability::deferred;
   TapeId tape_id;
   int64_t start_position = 0;
   int limit = 5000;

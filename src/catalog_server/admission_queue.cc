@@ -49,7 +49,7 @@ double get_batch_interval_s(Lane lane, size_t queued_call_count, size_t last_cal
 }
 
 WorkClass classify_call(const Call& call) {
-  if (call.lane == Lane::control || call.lane == Lane::unreplicated) return WorkClass::control;
+  if (call.lane == Lane::control || call.lane == Lane::tick) return WorkClass::control;
   const bool is_long = call.lane == Lane::bulk || call.lane == Lane::utility;
   return call.user.empty() && !is_long ? WorkClass::node : WorkClass::shared;
 }
@@ -65,7 +65,8 @@ AdmissionQueue::AdmissionQueue(int core_count)
 
 Status AdmissionQueue::push_call(Call& call) {
   User& user = users_[call.user];
-  FunctionQueue& queue = queues_[{classify_call(call), call.lane, call.function}];
+  const auto entry = queues_.try_emplace({classify_call(call), call.lane, call.function, call.durability}).first;
+  FunctionQueue& queue = entry->second;
   const auto earlier = queue.calls.find(&user);
   const double wait_s = earlier == queue.calls.end() ? 0 : call.arrived_at_s - earlier->second.front().arrived_at_s;
   const bool is_overloaded =
@@ -80,6 +81,7 @@ Status AdmissionQueue::push_call(Call& call) {
   user.queued_bytes += get_charged_bytes(call);
   ++user.call_count;
   ++queue.call_count;
+  if (std::ranges::count(waiting_queues_, entry) == 0) waiting_queues_.push_back(entry);
   queue.calls[&user].push_back(std::move(call));
   return {};
 }
@@ -124,6 +126,7 @@ bool AdmissionQueue::can_start_user(const QueueKey& key, User& user, double now_
 
 std::optional<Batch> AdmissionQueue::pop_batch(double now_s) {
   next_start_at_s_ = INFINITY;
+  std::erase_if(waiting_queues_, [](const auto& entry) { return entry->second.call_count == 0; });
   for (size_t index = 0; index < kWorkClassCount; ++index) {
     const auto work_class = static_cast<WorkClass>(index);
     if (!has_free_backend(work_class)) continue;
@@ -146,10 +149,9 @@ std::optional<Batch> AdmissionQueue::pop_class_batch(WorkClass work_class, doubl
   }
   auto best = queues_.end();
   User* best_user = nullptr;
-  for (auto entry = queues_.lower_bound({work_class}); entry != queues_.end(); ++entry) {
+  for (const auto& entry : waiting_queues_) {
     const auto& [key, queue] = *entry;
-    if (key.work_class != work_class) break;
-    if (queue.call_count == 0 || !can_start_function(key, queue, now_s)) continue;
+    if (key.work_class != work_class || queue.call_count == 0 || !can_start_function(key, queue, now_s)) continue;
     for (const auto& [user, calls] : queue.calls) {
       const bool is_better = !best_user || std::tie(user->used_s, queue.started_at_s) <
                                                std::tie(best_user->used_s, best->second.started_at_s);
@@ -204,7 +206,7 @@ Call AdmissionQueue::pop_call(FunctionQueue& queue, User* user) {
 
 void AdmissionQueue::finish_batch(const Batch& batch, double duration_s) {
   --running_counts_[to_index(batch.work_class)];
-  const auto queue = queues_.find({batch.work_class, batch.get_lane(), batch.get_function()});
+  const auto queue = queues_.find({batch.work_class, batch.get_lane(), batch.get_function(), batch.get_durability()});
   if (queue != queues_.end()) --queue->second.running_count;
   for (const Call& call : batch.calls) {
     User& user = users_.at(call.user);

@@ -54,6 +54,7 @@ class AdmissionQueue {
     WorkClass work_class;
     catalog::Lane lane;
     std::string function;
+    catalog::Durability durability;
     auto operator<=>(const QueueKey&) const = default;
   };
 
@@ -79,6 +80,7 @@ class AdmissionQueue {
   std::array<const User*, 2> latest_users_{};  // The last two distinct users to call, other than cluster_user_.
   double virtual_time_s_ = 0;                  // The highest used_s with which a user has started a batch.
   std::map<QueueKey, FunctionQueue> queues_;
+  std::vector<decltype(queues_)::iterator> waiting_queues_;  // Includes each queue that has a call.
   std::map<WorkClass, std::deque<Batch>> batches_;
   std::vector<Call> expired_calls_;
   std::array<int, kWorkClassCount> running_counts_{};

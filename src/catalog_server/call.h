@@ -21,6 +21,7 @@ struct Call {
   bool waits_for_backup = false;
   std::weak_ptr<const void> caller;
   std::function<void(Result<std::string_view>)> respond;  // Called once. It must not block.
+  catalog::Durability durability = catalog::Durability::immediate;
 
   // True if nobody waits for the answer any longer.
   bool has_expired(double now_s) const { return now_s > deadline_s || caller.expired(); }
@@ -36,13 +37,14 @@ enum class WorkClass {
 };
 inline constexpr size_t kWorkClassCount = 5;
 
-// Calls of one function and lane, for one transaction.
+// Calls of one function, lane and durability, for one transaction.
 struct Batch {
   WorkClass work_class = WorkClass::shared;
   std::vector<Call> calls;  // Not empty.
 
   const std::string& get_function() const { return calls.front().function; }
   catalog::Lane get_lane() const { return calls.front().lane; }
+  catalog::Durability get_durability() const { return calls.front().durability; }
 };
 
 inline bool is_batched(catalog::Lane lane) {

@@ -8,11 +8,14 @@
 namespace fta::catalog_server {
 namespace {
 
-using catalog::Lane;
+using catalog::Durability;
 
-// How long after a replicated commit Lane::unreplicated skips the wait. The leader's uptime, which expires pins and
-// idempotency keys, must not advance while clients cannot commit.
+// How long after a replicated commit Durability::unreplicated skips the wait. The leader's uptime, which expires pins
+// and idempotency keys, must not advance while clients cannot commit.
 constexpr double kUnreplicatedWindowS = 1;
+// How long after a call of Durability::immediate others are deferred. In a quieter catalog, no further one would follow
+// in time to confirm them.
+constexpr double kDeferralWindowS = 0.03;
 
 constexpr double kUnbatchedLockTimeoutS = 20;
 constexpr double kLockWaitTurnS = 1;
@@ -69,11 +72,13 @@ void Dispatcher::run_timers() {
     timer_at_s_ = get_monotonic_s() + kExpiryIntervalS;
     start_batches();
     is_stopped = is_stopped_;
-    const std::vector<Call> calls = queue_.remove_expired_calls(is_stopped ? INFINITY : get_monotonic_s());
+    const double now_s = is_stopped ? INFINITY : get_monotonic_s();
+    std::vector<Call> calls = queue_.remove_expired_calls(now_s);
+    std::ranges::move(deferred_commits_.remove_expired_calls(now_s), std::back_inserter(calls));
     lock.unlock();
     for (const Call& call : calls) {
       call.respond(is_stopped ? make_stopped_error()
-                              : make_error(ErrorCode::unavailable, "the call expired in the queue"));
+                              : make_error(ErrorCode::unavailable, "the call expired in the catalog server"));
     }
   }
 }
@@ -90,6 +95,8 @@ void Dispatcher::set_read_only_functions(std::set<std::string> functions) {
 
 // Precondition: mutex_ is held.
 void Dispatcher::start_batches() {
+  if (!is_stopped_ && !has_barrier_call_ && get_monotonic_s() >= deferred_commits_.get_barrier_due_at_s())
+    queue_barrier();
   while (!is_stopped_) {
     std::optional<Batch> next = queue_.pop_batch(get_monotonic_s());
     if (!next) break;
@@ -97,15 +104,19 @@ void Dispatcher::start_batches() {
     const auto batch = std::make_shared<Batch>(std::move(*next));
     pool_.start_job(batch->get_function(), std::bind_front(&Dispatcher::run_batch, this, batch));
   }
-  if (queue_.get_next_start_at_s() < timer_at_s_) {
-    timer_at_s_ = queue_.get_next_start_at_s();
+  const double due_at_s =
+      std::min(queue_.get_next_start_at_s(), has_barrier_call_ ? INFINITY : deferred_commits_.get_barrier_due_at_s());
+  if (due_at_s < timer_at_s_) {
+    timer_at_s_ = due_at_s;
     timer_changed_.notify_one();
   }
 }
 
 TransactionOptions Dispatcher::select_options(const Batch& batch) const {
-  const bool is_replicated =
-      batch.get_lane() != Lane::unreplicated || get_monotonic_s() > confirmed_at_s_ + kUnreplicatedWindowS;
+  double replicated_after_s = 0;
+  if (batch.get_durability() == Durability::deferred) replicated_after_s = immediate_commit_at_s_ + kDeferralWindowS;
+  if (batch.get_durability() == Durability::unreplicated) replicated_after_s = confirmed_at_s_ + kUnreplicatedWindowS;
+  const bool is_replicated = get_monotonic_s() > replicated_after_s;
   TransactionOptions options{is_replicated, is_replicated && requires_standby_,
                              is_replicated && backup_waiter_.is_enabled(), kUnbatchedLockTimeoutS};
   if (batch.work_class == WorkClass::lock_wait) {
@@ -122,6 +133,7 @@ std::function<void()> Dispatcher::run_batch(const std::shared_ptr<Batch>& batch,
   const double started_at_s = get_monotonic_s();
   const double abandon_at_s = std::max(started_at_s + kMinAbandonDelayS,
                                        std::ranges::max_element(batch->calls, {}, &Call::deadline_s)->deadline_s);
+  const int64_t last_deferred_number = deferred_commits_.get_last_sequence_number();
   Result<Commit> commit = connection.and_then([&](catalog::Connection* backend) -> Result<Commit> {
     if (is_stopped_) return make_stopped_error();
     return execute_transaction(*backend, *batch, select_options(*batch),
@@ -138,12 +150,19 @@ std::function<void()> Dispatcher::run_batch(const std::shared_ptr<Batch>& batch,
   const bool has_failed_call = !commit && commit.error().code != ErrorCode::unavailable && batch->calls.size() > 1;
   const bool needs_isolation = has_failed_call || (has_conflict && is_batched(batch->get_lane()));
 
-  return [this, batch, duration_s, needs_isolation, commit = std::move(commit)]() mutable {
+  return [this, batch, duration_s, needs_isolation, last_deferred_number, commit = std::move(commit)]() mutable {
     release_batch(*batch, duration_s, needs_isolation);
-    if (commit) {
-      answer_batch(std::move(*batch), std::move(*commit));
-    } else {
+    if (!commit) {
       for (const Call& call : batch->calls) call.respond(tl::unexpected(commit.error()));
+    } else if (commit->lsn == 0 && batch->get_durability() == Durability::deferred) {
+      defer_batch(std::move(*batch), std::move(*commit));
+    } else {
+      if (batch->get_durability() == Durability::immediate && batch->work_class != WorkClass::control) {
+        immediate_commit_at_s_ = get_monotonic_s();
+      }
+      const Commit barrier{commit->lsn, commit->flush_lsn};
+      answer_batch(std::move(*batch), std::move(*commit));
+      if (barrier.lsn > 0) answer_deferred_batches(last_deferred_number, barrier);
     }
     const std::lock_guard lock(mutex_);
     if (--job_count_ == 0 && is_stopped_) changed_.notify_all();
@@ -167,6 +186,35 @@ void Dispatcher::release_batch(Batch& batch, double duration_s, bool needs_isola
   start_batches();
 }
 
+void Dispatcher::defer_batch(Batch batch, Commit commit) {
+  if (const std::lock_guard lock(mutex_); !is_stopped_) {
+    deferred_commits_.add_batch({std::move(batch), std::move(commit), get_monotonic_s()});
+    return start_batches();
+  }
+  for (const Call& call : batch.calls) call.respond(make_stopped_error());
+}
+
+// Precondition: mutex_ is held. If the call fails, the next start_batches repeats it.
+void Dispatcher::queue_barrier() {
+  const auto caller = std::make_shared<int>();
+  const auto respond = [this, caller](const Result<std::string_view>&) {
+    const std::lock_guard lock(mutex_);
+    has_barrier_call_ = false;
+  };
+  const double now_s = get_monotonic_s();
+  Call call{"commit_barrier", catalog::Lane::control, "", "{}", now_s, now_s + kMinAbandonDelayS, false, caller,
+            respond};
+  has_barrier_call_ = queue_.push_call(call).has_value();
+}
+
+void Dispatcher::answer_deferred_batches(int64_t last_sequence_number, const Commit& barrier) {
+  std::unique_lock lock(mutex_);
+  std::vector<CommittedBatch> confirmed = deferred_commits_.confirm_batches(last_sequence_number, barrier);
+  if (deferred_commits_.get_barrier_due_at_s() < timer_at_s_) start_batches();
+  lock.unlock();
+  for (CommittedBatch& committed : confirmed) answer_batch(std::move(committed.batch), std::move(committed.commit));
+}
+
 void Dispatcher::answer_batch(Batch batch, Commit commit) {
   observe_commit_(batch.get_function(), commit.topics);
   for (size_t index = 0; index < batch.calls.size(); ++index) {
@@ -186,7 +234,8 @@ void Dispatcher::answer_after_backup(const CommittedBatch& committed, const Stat
     const std::lock_guard lock(mutex_);
     confirmed_at_s_ = get_monotonic_s();
     // Nothing acts on those commits, and in an idle cluster they would make every node save its position.
-    if (batch.get_lane() != Lane::unreplicated) confirmed_lsn_ = std::max(confirmed_lsn_.load(), commit.lsn);
+    if (batch.get_durability() != Durability::unreplicated)
+      confirmed_lsn_ = std::max(confirmed_lsn_.load(), commit.lsn);
   }
   for (size_t index = 0; index < batch.calls.size(); ++index) {
     if (!batch.calls[index].waits_for_backup) continue;

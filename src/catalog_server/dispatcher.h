@@ -1,4 +1,5 @@
-// Takes the calls of one term through admission, a transaction and the wait for the backup, to their answers.
+// Takes the calls of one term through admission, a transaction and the waits for a quorum and the backup, to their
+// answers.
 #pragma once
 
 #include <span>
@@ -6,7 +7,7 @@
 #include "catalog_server/admission_queue.h"
 #include "catalog_server/backend_pool.h"
 #include "catalog_server/backup_waiter.h"
-#include "catalog_server/transaction.h"
+#include "catalog_server/deferred_commits.h"
 
 namespace fta::catalog_server {
 
@@ -37,17 +38,14 @@ class Dispatcher {
   double get_progress_at_s() const { return progress_at_s_; }
 
  private:
-  struct CommittedBatch {
-    Batch batch;
-    Commit commit;
-    double committed_at_s = 0;
-  };
-
   void run_timers();
   void start_batches();
   std::function<void()> run_batch(const std::shared_ptr<Batch>& batch, Result<catalog::Connection*> connection);
   TransactionOptions select_options(const Batch& batch) const;
   void release_batch(Batch& batch, double duration_s, bool needs_isolation);
+  void defer_batch(Batch batch, Commit commit);
+  void queue_barrier();
+  void answer_deferred_batches(int64_t last_sequence_number, const Commit& barrier);
   void answer_batch(Batch batch, Commit commit);
   void answer_after_backup(const CommittedBatch& committed, const Status& backup_status);
   void run_backup_waits();
@@ -59,13 +57,16 @@ class Dispatcher {
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> requires_standby_ = true;
   std::atomic<int64_t> confirmed_lsn_ = 0;
-  std::atomic<double> confirmed_at_s_ = 0;  // When a quorum and the backup last had a commit.
+  std::atomic<double> confirmed_at_s_ = 0;         // When a quorum and the backup last had a commit.
+  std::atomic<double> immediate_commit_at_s_ = 0;  // Without probes and barriers.
   std::atomic<double> progress_at_s_ = 0;
   std::atomic<double> batch_duration_s_ = 0;  // A moving average, over the batched lanes.
 
   std::mutex mutex_;
   std::condition_variable changed_;
   AdmissionQueue queue_;
+  DeferredCommits deferred_commits_;
+  bool has_barrier_call_ = false;  // That of queue_barrier is unanswered.
   int job_count_ = 0;
   std::deque<CommittedBatch> backup_waits_;
   double timer_at_s_ = 0;

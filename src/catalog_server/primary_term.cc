@@ -154,7 +154,7 @@ void PrimaryTerm::handle_call(const std::shared_ptr<const Client>& client, catal
   const double now_s = get_monotonic_s();
   dispatcher_.submit_call({std::move(header.name), header.lane, std::move(header.user), std::move(request), now_s,
                            now_s + static_cast<double>(header.timeout_ms) / 1000,
-                           client->hello.waits_for_backup && !opens_session, client, respond});
+                           client->hello.waits_for_backup && !opens_session, client, respond, header.durability});
 }
 
 void PrimaryTerm::send_answer(const Client& client, int64_t call_id, int64_t lsn,

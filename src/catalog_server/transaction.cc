@@ -19,6 +19,7 @@ const char* format_boolean(bool value) { return value ? "t" : "f"; }
 Result<Commit> execute_transaction(catalog::Connection& connection, const Batch& batch,
                                    const TransactionOptions& options, const catalog::AbandonCheck& should_abandon) {
   if (batch.get_lane() == catalog::Lane::utility) {
+    FTA_TRY(connection.execute_sql("RESET ALL", {}, should_abandon));  // Undoes fta.apply_settings.
     const std::string value = FTA_TRY(connection.execute_sql(batch.calls.front().request, {}, should_abandon));
     return Commit{.responses = {value.empty() ? "null" : value}};
   }

@@ -24,7 +24,7 @@ class Session:
         return self.query(sql, *parameters)[0][0]
 
     def call_batch(self, function, requests):
-        return json.loads(self.get_value("SELECT fta.execute_batch(%s, %s, false)", function, json.dumps(requests)))[1:]
+        return json.loads(self.get_value("SELECT fta.execute_batch(%s, %s, false)", function, json.dumps(requests)))
 
     def call(self, function, **request):
         return self.call_batch(function, [request])[0]

@@ -1,16 +1,22 @@
 -- The entry point of every transaction, and what all operations share. Files are loaded in name order.
 
+-- Pins every plan to index lookups, because a plan that is cached while a queue is empty must still be good when it has
+-- millions of rows. With is_local the settings last for the transaction, and otherwise for the session.
+CREATE FUNCTION apply_settings(is_local boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config(name, setting, is_local) FROM (VALUES
+    ('search_path', 'fta, public'), ('plan_cache_mode', 'force_generic_plan'), ('jit', 'off'), ('work_mem', '64MB'),
+    ('enable_seqscan', 'off'), ('enable_bitmapscan', 'off'), ('enable_hashjoin', 'off'), ('enable_mergejoin', 'off'),
+    ('max_parallel_workers_per_gather', '0'), ('fta.has_settings', 'on')) settings (name, setting);
+END $$;
+
 -- Calls fta.FUNCTION_NAME_batch if it exists. Otherwise calls fta.FUNCTION_NAME for each request, after
--- fta.lock_for_FUNCTION_NAME if a batch has one. Returns [LSN, response...], with a tab before each response. The
--- settings pin every plan to index lookups, because a plan that is cached while a queue is empty must still be good
--- when it has millions of rows.
+-- fta.lock_for_FUNCTION_NAME if a batch has one. Returns a JSON array, with a tab between its responses.
 CREATE FUNCTION execute_batch(function_name text, requests jsonb, requires_standby boolean) RETURNS text
-LANGUAGE plpgsql
-SET search_path = fta, public SET plan_cache_mode = force_generic_plan SET jit = off
-SET enable_seqscan = off SET enable_bitmapscan = off SET enable_hashjoin = off SET enable_mergejoin = off
-SET max_parallel_workers_per_gather = 0 SET work_mem = '64MB' AS $$
+LANGUAGE plpgsql AS $$
 DECLARE responses text[];
 BEGIN
+  IF current_setting('fta.has_settings', true) IS DISTINCT FROM 'on' THEN PERFORM fta.apply_settings(true); END IF;
   IF requires_standby AND current_setting('synchronous_standby_names') = '' THEN
     RAISE cannot_connect_now USING MESSAGE = 'the primary has no synchronous standby';
   END IF;
@@ -19,21 +25,29 @@ BEGIN
   IF num_nonnulls(VARIADIC responses) IS DISTINCT FROM jsonb_array_length(requests) THEN
     RAISE data_corrupted USING MESSAGE = function_name || ' has no response for one of its requests';
   END IF;
-  -- R1: this WAL record makes the commit wait for the standby, even if the batch only read.
-  SET LOCAL synchronous_commit = on;
-  RETURN '[' || pg_logical_emit_message(true, 'fta', '') - '0/0' || E',\t' || array_to_string(responses, E',\t') || ']';
+  RETURN '[' || array_to_string(responses, E',\t') || ']';
 END $$;
 
--- The catalog server's statement. Returns the topics to wake, a tab, and the result of execute_batch.
+-- The catalog server's statement. Returns the topics to wake and [LSN, response...], with a tab before the array and
+-- before each response. Without is_replicated, the LSN is zero and the commit waits for nothing.
 CREATE FUNCTION serve_batch(function_name text, requests jsonb, requires_standby boolean, is_replicated boolean,
                             lock_timeout text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  setting text := set_config('lock_timeout', lock_timeout, true);  -- An assignment is cheaper than PERFORM.
-  responses text := fta.execute_batch(function_name, requests, requires_standby);
+  -- An assignment is cheaper than PERFORM or SET.
+  settings text := set_config('lock_timeout', lock_timeout, true)
+                   || set_config('synchronous_commit', is_replicated::text, true);
+  responses text;
 BEGIN
-  IF NOT is_replicated THEN SET LOCAL synchronous_commit = off; END IF;
-  RETURN concat(trim(current_setting('fta.topics', true), ','), E'\t', responses);
+  IF current_setting('fta.has_settings', true) IS DISTINCT FROM 'on' THEN PERFORM fta.apply_settings(false); END IF;
+  responses := fta.execute_batch(function_name, requests, requires_standby);
+  -- R1: the WAL record makes the commit wait for the standbys, even if the batch only read.
+  RETURN concat(trim(current_setting('fta.topics', true), ','), E'\t[',
+                CASE WHEN is_replicated THEN pg_logical_emit_message(true, 'fta', '') - '0/0' ELSE 0 END,
+                E',\t', substr(responses, 2));
 END $$;
+
+-- An empty operation. The server calls it when no other quorum commit confirms its deferred transactions in time.
+CREATE FUNCTION commit_barrier(request jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE RETURN '{}'::jsonb;
 
 -- After the commit, the server wakes the clients that subscribe to `topic`, which has no comma. It is only a hint.
 -- NOTIFY would hold a global lock during the wait for the standbys.

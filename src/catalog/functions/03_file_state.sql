@@ -5,8 +5,10 @@ BEGIN
   RETURN (SELECT is_alive AND is_ready FROM nodes WHERE node_id = id);
 END $$;
 
+-- A statement lists the unavailable nodes once, from a partial index, instead of reading a node for each replica.
 CREATE VIEW located_replicas AS
-SELECT *, (SELECT is_alive AND is_ready FROM nodes WHERE node_id = replicas.node_id) is_available FROM replicas;
+SELECT *, node_id <> ALL (ARRAY(SELECT node_id FROM nodes WHERE NOT (is_alive AND is_ready))) is_available
+FROM replicas;
 
 -- The segments that are not detached. OFFSET 0 keeps the tape lookup a parameterized index scan.
 CREATE VIEW tape_copies AS

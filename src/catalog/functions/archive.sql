@@ -25,18 +25,21 @@ BEGIN
   RETURN oldest;
 END $$;
 
--- Each dataset once for each of the queue's write mounts that has it on its tape.
-CREATE FUNCTION list_mounted_datasets(pool int, is_repack_queue boolean) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+-- The queue's write mounts that have `dataset` on their tape. Only those need a lookup of their pool.
+CREATE FUNCTION count_dataset_mounts(dataset bigint, pool int, is_repack_queue boolean) RETURNS bigint
+LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN ARRAY(SELECT unnest((SELECT dataset_ids FROM tape_datasets WHERE tape_id = mounts.tape_id)) FROM mounts
-               WHERE kind = 'write' AND is_repack = is_repack_queue AND (SELECT pool_id FROM tapes WHERE tape_id = mounts.tape_id) = pool);
+  RETURN (SELECT count(*) FILTER (WHERE (SELECT pool_id FROM tapes WHERE tape_id = tape_datasets.tape_id) = pool)
+          FROM tape_datasets
+          WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM mounts WHERE kind = 'write' AND is_repack = is_repack_queue))
+                AND dataset = ANY (dataset_ids));
 END $$;
 
 -- The placement rule of docs/scheduling.md. Sets `dataset` to that of the queue's `oldest` job, or to one of the tape's
--- own_dataset_ids, or to null if the job should wait for another mount that has its dataset. The two INOUT parameters
--- cache lookups between the calls of one claim; pass true and null first.
+-- own_dataset_ids, or to null if the job should wait for another mount that has its dataset. may_have_own_jobs
+-- caches a lookup between the calls of one claim; pass true first.
 CREATE FUNCTION choose_dataset(oldest archive_jobs, own_dataset_ids bigint[], max_bypass_s float8, may_wait boolean,
-                               INOUT may_have_own_jobs boolean, INOUT mounted_dataset_ids bigint[], OUT dataset bigint)
+                               INOUT may_have_own_jobs boolean, OUT dataset bigint)
 LANGUAGE plpgsql AS $$
 DECLARE
   age_s float8 := abs(get_time() - oldest.created_at_s);
@@ -56,8 +59,9 @@ BEGIN
   IF may_have_own_jobs THEN
     dataset := oldest_own.dataset_id;
   ELSIF may_wait AND age_s < max_bypass_s THEN
-    IF mounted_dataset_ids IS NULL THEN mounted_dataset_ids := list_mounted_datasets(oldest.pool_id, oldest.is_repack); END IF;
-    IF age_s < cardinality(array_positions(mounted_dataset_ids, dataset)) * max_bypass_s / 2 THEN dataset := NULL; END IF;
+    IF age_s < count_dataset_mounts(dataset, oldest.pool_id, oldest.is_repack) * max_bypass_s / 2 THEN
+      dataset := NULL;
+    END IF;
   END IF;
 END $$;
 
@@ -97,7 +101,6 @@ DECLARE
   is_batch boolean;
   stored_dataset_ids bigint[];
   own_dataset_ids bigint[];
-  mounted_dataset_ids bigint[];
   may_have_own_jobs boolean := true;
   is_waiting boolean := false;
   dataset bigint;
@@ -159,8 +162,8 @@ BEGIN
     EXIT WHEN NOT FOUND;
     dataset := oldest.dataset_id;
     IF local_node_ids IS NULL THEN
-      SELECT * INTO may_have_own_jobs, mounted_dataset_ids, dataset
-      FROM choose_dataset(oldest, own_dataset_ids, max_bypass_s, may_wait, may_have_own_jobs, mounted_dataset_ids);
+      SELECT * INTO may_have_own_jobs, dataset
+      FROM choose_dataset(oldest, own_dataset_ids, max_bypass_s, may_wait, may_have_own_jobs);
     END IF;
     is_waiting := dataset IS NULL;
     EXIT WHEN is_waiting;

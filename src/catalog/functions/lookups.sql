@@ -35,7 +35,7 @@ BEGIN
            ELSE make_error('not_found', format('file %s has been deleted', requested_id)) END)
     FROM (SELECT path, include_details, file_id requested_id,
                  CASE WHEN file_id IS NULL THEN (SELECT entry_id FROM select_resolution(path))
-                      ELSE (SELECT file_id FROM select_path(file_id) live WHERE live.path IS NOT NULL) END id
+                      WHEN get_path(file_id) IS NOT NULL THEN file_id END id
           FROM jsonb_to_recordset(requests) request (path text, file_id bigint, include_details boolean)
           OFFSET 0) resolved);
 END $$;

@@ -48,7 +48,12 @@ CREATE FUNCTION sync_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE node int := lock_incarnation(request);
 BEGIN
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
-  PERFORM store_drive_status(status) FROM jsonb_array_elements(request->'statuses') status ORDER BY status->'drive_id';
+  -- The catalog server's memory has the positions and activities. expire_node needs only the activity 'mount'.
+  PERFORM store_drive_status(status) FROM jsonb_array_elements(request->'statuses') status
+  WHERE (SELECT (loaded_tape_id, is_faulty, activity = 'mount') IS DISTINCT FROM
+                ((status->>'loaded_tape_id')::int, (status->'is_faulty')::boolean, status->>'activity' = 'mount')
+         FROM drives WHERE drive_id = (status->>'drive_id')::int)
+  ORDER BY status->'drive_id';
   RETURN to_jsonb(ARRAY(
     SELECT (SELECT jsonb_build_object(
               'mount_id', mount_id, 'drive_id', drive_id, 'kind', kind, 'tape_id', tape_id, 'tape_name', name,

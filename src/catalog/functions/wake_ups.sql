@@ -3,8 +3,8 @@
 
 -- Sends the wake-up that the trigger's argument names.
 CREATE FUNCTION send_wake_up() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE ignored text := fta.wake_subscribers(TG_ARGV[0]);  -- An assignment is cheaper than PERFORM.
 BEGIN
-  PERFORM fta.wake_subscribers(TG_ARGV[0]);
   RETURN NULL;
 END $$;
 
