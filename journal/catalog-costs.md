@@ -72,3 +72,53 @@ proportion, against 700 and 851 s for 0d23ab8. Only 713, 851 and 649 ran back to
 On an idle 32-core machine, alternating, it took 418, 380 and 385 s against 549, 540 and 530: 71%, not a third. PostgreSQL fell from
 415 to 238 s. The other processes rose from 125 to 146 s, because the catalog server and supervisors take 48. A third would leave
 PostgreSQL 34 s. Sharing transactions between the calls that clients wait for would add to their latency, and was not tried.
+
+## Second round: the fixed cost of a transaction
+
+### Profile of 7c99c7a
+
+One run of the main job with `pg_stat_statements` on, on a nearly idle 32-core machine, took 360 CPU-seconds for 72,000
+transactions and 292 MB of WAL.
+
+| Part | CPU-s | Of which |
+|---|---|---|
+| Backends | 133 | Uploads 18, localities 14, claims 13, dispatch 13, preload 7, publishes 6, the leader's view, notices, `sync_drives`, releases and records 4 each |
+| WAL senders, receivers and replay | 58 | 0.8 ms a transaction, mostly system time |
+| Supervisors, with the catalog server | 53 | Half in the kernel. Waking the loop after a direct write 5%, the search of all queues 3% |
+| Tape servers | 47 | Page allocation 15%, catalog calls 14%, `malloc` 5% |
+| Buffer nodes | 43 | Page allocation 12%, catalog calls 17%, `malloc` 8% |
+| Schedulers | 10 | |
+
+The percentages are from `perf` on an 8-core VM. A third of 0d23ab8 is 180 s, and the processes outside PostgreSQL alone take
+153. No function in them dominates, so the target needs fewer messages, not cheaper ones.
+
+Tiny PUTs on two 8-core VMs reached 4,145 and 3,071 a second against 3,099 and 2,259 (30 s, one run each, with profiling on
+for the newer version only). A file cost 1.95 ms: buffer nodes 0.68, backends 0.64, replication 0.22, tape servers 0.15 and
+supervisors 0.09. Twice the old rate needs 1.3 ms. The buffer nodes spend half of their time in system calls, for two round
+trips to the second replica and one request from each drive.
+
+One quiet client's p50 was 3.38 ms for a PUT and 1.05 for a HEAD, against 2.74 and 0.73.
+
+### Changes
+
+**None of these has been timed, alone or together.** The last column is the cost that the change addresses, and so an upper bound.
+
+| Change | Cost in the profile |
+|---|---|
+| `Durability::deferred`: background calls use the next quorum commit | The replication of about 45,000 transactions, 36 s |
+| A claim counts the mounts of one dataset, instead of listing the datasets of all mounts | 3.7 s |
+| Planner settings last for the session, not for each call | 3.6 s |
+| A direct write completes on its own thread | 3 to 5% of each C++ role, and one wake-up for each message |
+| `sync_drives` stores only changes of cartridge, fault or `mount` | 1.7 s for 26,000 updates |
+| `located_replicas` lists the unavailable nodes once for each statement | Two index lookups for each locality and each claimed job |
+| The admission queue visits only queues with calls | 3% of the server |
+| A wake-up trigger uses an assignment; a single request locks its incarnation directly | 1.5 s; 2.4 s |
+| A lookup by path no longer initializes the walk to the root | Part of 3.4 s |
+
+### Dropped or not built
+
+- **An arena for JSON conversions** would save an estimated 1.5%. It made GCC 12 report a warning in `cli/reports.cc`, and was removed.
+- **An unreplicated `begin_upload`** would save a quorum commit for each PUT, but a failover would leave replicas whose ids the
+  catalog never issued, which halts the cluster (R7).
+- **One request for many tiny replicas** addresses about 11% of a tiny PUT's cost, and is the largest remaining item.
+- **libpq on the network threads** would remove one or two of the four wake-ups that a call has over a direct connection.
