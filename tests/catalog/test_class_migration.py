@@ -153,6 +153,21 @@ def test_file_that_moves_behind_the_scan_is_migrated(catalog):
     assert [get_placement(catalog, path)[0] for path in ("/d/a", "/d/e", "/outside")] == ["only-0", "only-0", "default"]
 
 
+@pytest.mark.parametrize("is_recorded_first", [False, True])
+def test_pending_file_that_moves_out_within_the_target_class_leaves_the_migration(catalog, is_recorded_first):
+    create_file_in_pool_0(catalog)
+    start_migration(catalog, "default")
+    catalog.maintain()
+    record = catalog.write_jobs(catalog.mount(4, "write", is_repack=True))
+    if is_recorded_first:
+        catalog.require("record_segments", **record)
+    move_entry(catalog, "/d/f", "/f")
+    catalog.require("record_segments", **record)
+    run_retries(catalog)
+    assert (get_migration_state(catalog), count_mismatched_files(catalog)) == ("finished", 1)
+    assert get_placement(catalog, "/f") == ("only-0", [(1, "L0-000001")])
+
+
 def test_count_follows_class_changes_moves_and_deletes(catalog):
     for path in ("/d/a", "/d/sub/b", "/d/sub/c", "/d/own/e", "/other/f", "/other/g"):
         catalog.put(path)

@@ -71,12 +71,14 @@ BEGIN
   RETURN (SELECT max(scan_id) FROM class_scans) IS NOT NULL;
 END $$;
 
--- A move within one class needs a scan only while another runs, which the entry may have evaded.
+-- A move within one class needs a scan only while another scan runs, which the entry may have evaded, or a migration to
+-- that class, which it may have entered or left.
 CREATE FUNCTION scan_moved_entry(id bigint, old_class_id int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO class_scans (entry_id)
   SELECT id FROM find_class_source(id)
-  WHERE source_class_id <> old_class_id OR source_migration_id IS NOT NULL OR has_class_scans();
+  WHERE source_class_id <> old_class_id OR has_class_scans()
+        OR EXISTS (SELECT FROM class_migrations WHERE outcome IS NULL AND class_id = source_class_id);
 END $$;
 
 -- The exclusive lock waits for the uploads and moves that have resolved the old class, so the scan sees their files.
