@@ -187,7 +187,8 @@ BEGIN
         GROUP BY migration_id) switched
   WHERE migration.migration_id = switched.migration_id;
   UPDATE files SET class_id = (SELECT final_class_id FROM migrating_files WHERE has_key(file_id, files.file_id)),
-                   is_archived = true, is_mismatched = NULL, migration_id = NULL, copy_pool_ids = NULL
+                   is_mismatched = CASE WHEN migration_id IS NULL THEN is_mismatched END,
+                   is_archived = true, migration_id = NULL, copy_pool_ids = NULL
   WHERE has_any_key(file_id, file_ids);
   -- An update could violate the primary key halfway. A copy to drop gets a null number.
   WITH removed AS (DELETE FROM segments WHERE has_any_key(file_id, file_ids)
