@@ -247,18 +247,6 @@ struct ListLostFiles {
   FTA_FIELDS(ListLostFiles, after_file_id, limit)
 };
 
-struct TapeUsage {
-  int64_t live_bytes = 0;
-  int64_t free_bytes = 0;  // On the tapes that can be written.
-  FTA_FIELDS(TapeUsage, live_bytes, free_bytes)
-};
-
-// Not an operator call: it serves the quota properties of PROPFIND.
-struct GetTapeUsage {
-  FTA_OPERATION(get_tape_usage, single, TapeUsage)
-  FTA_FIELDS(GetTapeUsage)
-};
-
 // Not an operator call: any user who may list `path` can ask, at /api/files/usage.
 struct UsagePage {
   int64_t file_count = 0;

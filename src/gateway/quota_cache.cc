@@ -1,6 +1,6 @@
 #include "gateway/quota_cache.h"
 
-#include "catalog/admin_operations.h"
+#include "catalog/usage_operations.h"
 #include "common/clock.h"
 
 namespace fta::gateway {
