@@ -93,16 +93,19 @@ def test_stale_page_of_tapes_overwrites_nothing_even_without_the_cartridge_memor
         wait_until(lambda: not cluster.query_catalog("TABLE mounts"))
         write_checkpoint(member, member)
 
+    def restore_stale_page():
+        write_checkpoint(member, member)
+        page.write(stale_content)
+        evict_shared_buffers(member, member)
+        return cluster.query_catalog("SELECT 1 FROM tapes WHERE live_file_count = 1")
+
     member = load_member(cluster.directory, "catalog-0")
     archive_file("/first")
     page = member.list_table_pages("tapes", "live_file_count > 0")[0]
     stale_content = page.read()
     archive_file("/second")
     cluster.kill(*cluster.get_node_names("tape"), *cluster.get_node_names("scheduler"))
-    write_checkpoint(member, member)
-    page.write(stale_content)
-    evict_shared_buffers(member, member)
-    assert cluster.query_catalog("SELECT 1 FROM tapes WHERE live_file_count = 1")
+    wait_until(restore_stale_page)  # PostgreSQL overwrites the damage if it dirties the page after the checkpoint.
     for directory in cluster.library_directories:
         for path in directory.glob("*.memory"):
             path.unlink()
