@@ -4,7 +4,7 @@ install(FILES deploy/fta.service deploy/fta-restart.service deploy/fta-restart.t
 install(FILES deploy/completion.bash DESTINATION share/bash-completion/completions RENAME fta)
 install(FILES deploy/inventory.toml deploy/haproxy.cfg deploy/alerts.yml DESTINATION share/doc/fta/examples)
 install(FILES LICENSE DESTINATION share/doc/fta RENAME copyright)
-install(DIRECTORY docs/ DESTINATION share/doc/fta)
+install(SCRIPT cmake/install_docs.cmake)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The FTA project")

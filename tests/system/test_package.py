@@ -1,6 +1,7 @@
 """The Debian package, unpacked outside the checkout."""
 
 import pathlib
+import re
 import subprocess
 import tempfile
 
@@ -13,6 +14,14 @@ def run_program(*arguments, **options):
     return result.stdout
 
 
+def list_broken_links(documentation_directory):
+    """Returns (page, target) for each relative link whose target is not a path below `documentation_directory`."""
+    paths = set(documentation_directory.resolve().rglob("*"))
+    return [(page.name, target) for page in documentation_directory.rglob("*.md")
+            for target in re.findall(r"\]\((?!\w+:)([^)#]+)", page.read_text())
+            if (page.parent / target).resolve() not in paths]
+
+
 def test_unpacked_package_runs_the_demo_and_completes_commands():
     with tempfile.TemporaryDirectory(prefix="fta-package-") as name:
         root = pathlib.Path(name)
@@ -22,6 +31,8 @@ def test_unpacked_package_runs_the_demo_and_completes_commands():
         run_program("dpkg-deb", "--extract", package, root)
         assert (root / "lib/systemd/system/fta.service").exists()
         assert (root / "usr/share/doc/fta/examples/inventory.toml").exists()
+        assert (root / "usr/share/doc/fta/docs/deployment.md").exists()
+        assert list_broken_links(root / "usr/share/doc/fta") == []
         environment = {"PATH": f"{root}/usr/bin:/usr/bin", "TMPDIR": tempfile.gettempdir()}
         script = (f". {root}/usr/share/bash-completion/completions/fta; COMP_WORDS=(fta cluster rest); COMP_CWORD=2; "
                   "_fta_complete; echo ${COMPREPLY[@]}")

@@ -1,0 +1,30 @@
+# An install script. Copies the README, docs/ and every file that their links reach to share/doc/fta, in the layout of
+# the repository, so that relative links resolve.
+cmake_policy(VERSION 3.25)
+cmake_path(GET CMAKE_CURRENT_LIST_DIR PARENT_PATH source_directory)
+set(pending_paths README.md docs)
+set(installed_paths)
+while(pending_paths)
+  list(POP_FRONT pending_paths path)
+  if(IS_DIRECTORY "${source_directory}/${path}")
+    file(GLOB children LIST_DIRECTORIES false RELATIVE "${source_directory}" "${source_directory}/${path}/*")
+    list(APPEND pending_paths ${children})
+  elseif(EXISTS "${source_directory}/${path}" AND NOT path IN_LIST installed_paths)
+    list(APPEND installed_paths "${path}")
+    cmake_path(GET path PARENT_PATH directory)
+    cmake_path(GET path FILENAME name)
+    file(REAL_PATH "${source_directory}/${path}" real_path)  # A copy of a symbolic link would dangle.
+    file(INSTALL DESTINATION "${CMAKE_INSTALL_PREFIX}/share/doc/fta/${directory}" TYPE FILE RENAME "${name}"
+         FILES "${real_path}")
+    if(path MATCHES "\\.md$")
+      file(READ "${source_directory}/${path}" text)
+      string(REPLACE "](" "<link>" text "${text}")  # An unbalanced bracket would join the elements of a CMake list.
+      string(REGEX MATCHALL "<link>[^)#]+" links "${text}")
+      list(TRANSFORM links REPLACE "<link>" "./${directory}/")
+      foreach(link IN LISTS links)
+        cmake_path(NORMAL_PATH link)
+        list(APPEND pending_paths "${link}")
+      endforeach()
+    endif()
+  endif()
+endwhile()
