@@ -187,6 +187,17 @@ Status add_host(InventoryHost& host, HostPlan& plan) {
   return {};
 }
 
+// --host ignores case, so two spellings of one name would put two failure domains on one machine.
+Status check_host_spellings(const std::vector<InventoryHost>& hosts) {
+  std::map<std::string, std::string> spellings;
+  for (const InventoryHost& host : hosts) {
+    const std::string& spelling = spellings.try_emplace(boost::to_lower_copy(host.name), host.name).first->second;
+    if (spelling == host.name) continue;
+    return make_error(ErrorCode::invalid_argument, "host names {:?} and {:?} differ only in case", spelling, host.name);
+  }
+  return {};
+}
+
 bool has_backup_node(const InventoryHost& host) {
   return std::ranges::count(host.nodes, Role::backup, &InventoryNode::role) > 0;
 }
@@ -243,6 +254,7 @@ Result<std::vector<std::string>> list_file_keys(const std::filesystem::path& pat
 Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::string& host_name) {
   Inventory inventory;
   FTA_TRY(read_toml_file(path, inventory));
+  FTA_TRY(check_host_spellings(inventory.hosts));
   const bool has_implicit_backups =
       inventory.hosts.size() > 1 && std::ranges::none_of(inventory.hosts, has_backup_node);
   if (has_implicit_backups) {

@@ -37,6 +37,8 @@ def test_inventory_accepts_any_case_and_up_reports_an_edit_until_the_restart(mak
     for index, name in enumerate(["TS4500", "SL8500_East", "ts4500"]):
         entry = template.format(index=index, address=f"127.91.{os.getpid() % 250}.{index + 1}", port=7400)
         text += entry.replace("{tapes", f'{{name = "{name}", tapes')
+    inventory.write_text(text.replace('"HOST1"', '"host0"'))
+    assert "differ only in case" in start_host(tmp_path, 0, check=False).stderr
     inventory.write_text(text)
     run_fta("cluster", "create-secrets", tmp_path / "secrets")
     hosts = [make_cluster(tmp_path / f"host{index}") for index in range(3)]
