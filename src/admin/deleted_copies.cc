@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/admin_operations.h"
+#include "catalog/namespace_operations.h"
 #include "common/copy_address.h"
 #include "node/addressing.h"
 
@@ -12,6 +13,14 @@ namespace fta::admin {
 namespace {
 
 constexpr size_t kRelayBytes = 1 << 20;
+
+// fta.admin implies no storage scope, so it must not read a live file.
+Status check_file_is_deleted(const node::NodeContext& context, FileId file_id) {
+  const auto entry = context.get_catalog().call(catalog::LookUpEntry{.file_id = file_id});
+  if (entry && !entry->is_directory) return make_error(ErrorCode::permission_denied, "file {} is not deleted", file_id);
+  if (entry || entry.error().code == ErrorCode::not_found) return {};
+  return tl::unexpected(entry.error());
+}
 
 // Tries each live server of the tape's library.
 Result<std::unique_ptr<http::Stream>> open_copy(const node::NodeContext& context, const CopyAddress& address) {
@@ -39,6 +48,7 @@ Result<std::unique_ptr<http::Stream>> open_copy(const node::NodeContext& context
 void add_deleted_copy_route(const node::NodeContext& context) {
   const auto relay_copy = [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
     const CopyAddress address = FTA_TRY(parse_copy_address(kDeletedCopyPrefix, exchange.get_request().path));
+    FTA_TRY(check_file_is_deleted(context, address.file_id));
     const auto stream = FTA_TRY(open_copy(context, address));
     if (!stream->get_head().is_success())
       return tl::unexpected(http::parse_problem_response(FTA_TRY(stream->read_response())));

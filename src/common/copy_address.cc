@@ -15,7 +15,8 @@ Result<CopyAddress> parse_copy_address(std::string_view prefix, const std::strin
   std::istringstream stream(path);
   std::getline(stream.ignore(std::ssize(prefix)), address.tape, '/') >> address.position;
   stream.ignore() >> address.file_id.value;
-  if (address.position < 0 || !is_printable_text(path) || format_copy_address(prefix, address) != path) {
+  if (address.position < 0 || address.file_id.value <= 0 || !is_printable_text(path) ||
+      format_copy_address(prefix, address) != path) {
     return make_error(ErrorCode::invalid_argument, "the path is {:?}; expected {}TAPE/POSITION/FILE_ID", path, prefix);
   }
   return address;

@@ -199,6 +199,18 @@ def test_wrong_delete_is_listed_and_extracted(cluster, tmp_path):
     assert "no delete with id" in get_failure(cluster, "deleted-files", 10**9)
 
 
+def test_extraction_refuses_a_live_file(cluster):
+    contents = write_files(cluster, "/data", 1)
+    evict_files(cluster, list(contents))
+    copy = get_copies(cluster, "/data/0")[0]
+    [[file_id]] = cluster.query_catalog("SELECT file_id FROM files")
+    target = f"/api/admin/deleted-copies/{copy.tape}/{copy.position}/{file_id}"
+    token = cluster.create_token("operator", "fta.admin")
+    check_problem(cluster.get(target, token=token), 403, "is not deleted")
+    assert cluster.delete("/data/0").ok
+    assert cluster.get(target, token=token).content == contents["/data/0"]
+
+
 def test_deleted_lists_and_replaced_files_are_extracted(cluster, tmp_path):
     contents = write_files(cluster, "/a", 3) | write_files(cluster, "/b", 3)
     evict_files(cluster, list(contents))
