@@ -31,6 +31,7 @@ test-build: test-packages
 lint: test-packages
 	clang-format --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) tools/check_dependencies.py
+	$(PYTHON) tools/check_sql.py
 	$(PYTHON) -m flake8
 	$(if $(PYTHON_PROGRAMS),$(PYTHON) -m mypy $(PYTHON_PROGRAMS))
 	cmake --preset test --log-level=WARNING

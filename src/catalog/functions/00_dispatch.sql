@@ -69,12 +69,19 @@ RETURN make_error('fenced', 'the ' || token || ' has been revoked');
 CREATE FUNCTION make_item_count(item_count bigint) RETURNS jsonb LANGUAGE sql STABLE
 RETURN jsonb_build_object('item_count', item_count);
 
+-- These equal the limits of common/path.h.
+CREATE FUNCTION get_max_path_depth() RETURNS int LANGUAGE sql IMMUTABLE RETURN 64;
+CREATE FUNCTION get_max_path_bytes() RETURNS int LANGUAGE sql IMMUTABLE RETURN 4096;
+CREATE FUNCTION get_max_name_bytes() RETURNS int LANGUAGE sql IMMUTABLE RETURN 255;
+
 -- Equals tape::kLabelBytes.
 CREATE FUNCTION get_label_bytes() RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 67;
 
 CREATE FUNCTION get_time() RETURNS float8 LANGUAGE sql STABLE RETURN date_part('epoch', statement_timestamp());
 
-CREATE FUNCTION get_uptime() RETURNS float8 LANGUAGE plpgsql STABLE AS $$
+-- The service time: the seconds for which the cluster has had a scheduler leader. It stops during an outage and ignores
+-- steps of the clock, so neither expires a pin or an idempotency key. Columns named *uptime_s hold such times.
+CREATE FUNCTION get_service_time() RETURNS float8 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT uptime_s FROM scheduler_state);
 END $$;
@@ -141,7 +148,7 @@ END $$;
 
 CREATE FUNCTION store_outcome(request jsonb, fingerprint text, outcome jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO request_outcomes VALUES (get_request_key(request), md5(fingerprint)::uuid, get_uptime(),
+  INSERT INTO request_outcomes VALUES (get_request_key(request), md5(fingerprint)::uuid, get_service_time(),
                                        (request#>'{identity,is_client_key}')::boolean, outcome);
   RETURN outcome;
 END $$;

@@ -44,24 +44,25 @@ BEGIN
   RETURN (SELECT entry_id FROM select_child(directory_id, child_name));
 END $$;
 
--- entry_id is null if the path is missing. class_id and is_protected are inherited along the part that exists.
+-- entry_id is null if the path is missing. class_id is inherited along the part that exists, and
+-- inherits_protection is true if any directory of that part has is_protected, its own setting.
 -- parent_id is null unless the path's parent is an existing directory.
-CREATE TYPE resolution AS (entry_id bigint, class_id int, is_protected boolean, is_below_file boolean,
+CREATE TYPE resolution AS (entry_id bigint, class_id int, inherits_protection boolean, is_below_file boolean,
                            parent_id bigint);
 
 -- Returns one row. The planner inlines it in a FROM clause.
 CREATE FUNCTION select_resolution(path text) RETURNS SETOF resolution LANGUAGE sql STABLE
 BEGIN ATOMIC
-  WITH RECURSIVE walk (entry_id, class_id, is_protected, parent_id, components) AS (
+  WITH RECURSIVE walk (entry_id, class_id, inherits_protection, parent_id, components) AS (
     SELECT coalesce(entry_id, raise_name_damage(0, '/' || left(path, 0))), class_id, is_protected, NULL::bigint,
            string_to_array(substr(path, 2), '/')
     FROM (SELECT) start LEFT JOIN (SELECT * FROM entries WHERE has_key(entry_id, 1::bigint) LIMIT 1) root ON true
     UNION ALL
-    SELECT child.entry_id, coalesce(child.class_id, walk.class_id), walk.is_protected OR child.is_protected IS TRUE,
-           walk.entry_id, components[2:]
+    SELECT child.entry_id, coalesce(child.class_id, walk.class_id),
+           walk.inherits_protection OR child.is_protected IS TRUE, walk.entry_id, components[2:]
     FROM walk LEFT JOIN LATERAL (SELECT * FROM select_child(walk.entry_id, components[1]) LIMIT 1) child ON true
     WHERE cardinality(components) > 0 AND NOT is_file_id(walk.entry_id))
-  SELECT CASE WHEN cardinality(components) = 0 THEN entry_id END, class_id, is_protected,
+  SELECT CASE WHEN cardinality(components) = 0 THEN entry_id END, class_id, inherits_protection,
          cardinality(components) > 0 AND entry_id IS NOT NULL, CASE WHEN cardinality(components) = 0 THEN parent_id END
   FROM walk WHERE cardinality(components) = 0 OR is_file_id(entry_id) IS NOT FALSE LIMIT 1;
 END;
@@ -130,7 +131,8 @@ BEGIN
       SELECT entry_id INTO child_id FROM select_child(directory_id, component);
       IF is_file_id(child_id) THEN child_id := lock_child(directory_id, component); END IF;
       EXIT WHEN child_id IS NOT NULL;
-      PERFORM insert_entry(nextval('directory_ids') * CASE WHEN is_placeholder THEN -1 ELSE 1 END, directory_id, component);
+      PERFORM insert_entry(nextval('directory_ids') * CASE WHEN is_placeholder THEN -1 ELSE 1 END, directory_id,
+                           component);
     END LOOP;
     IF is_file_id(child_id) THEN RETURN NULL; END IF;
     directory_id := child_id;

@@ -81,14 +81,27 @@ BEGIN
   WHERE has_any_key(file_id, file_ids);
 END $$;
 
--- See LibraryCost in scheduler_operations.h. A cost of 900 or more means that the tape cannot be read now.
+-- The least read cost of a library or tape that cannot be read now. See LibraryCost in scheduler_operations.h.
+CREATE FUNCTION get_unreadable_cost() RETURNS int LANGUAGE sql IMMUTABLE RETURN 1000;
+
+-- The discounts of get_read_cost are less than this in total.
+CREATE FUNCTION get_max_cost_discount() RETURNS int LANGUAGE sql IMMUTABLE RETURN 100;
+
+CREATE FUNCTION is_readable_cost(cost int) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN cost < get_unreadable_cost() - get_max_cost_discount();
+
+-- Ranks the copies of a file for a recall: the tape with the lowest cost is read.
 CREATE FUNCTION get_read_cost(id int) RETURNS int LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  loaded_discount CONSTANT int := 40;
+  queued_discount CONSTANT int := 20;
+  write_mount_cost CONSTANT int := 70;
 BEGIN
   RETURN (SELECT (SELECT read_cost FROM libraries WHERE library_id = tapes.library_id)
-                 + 1000 * (is_disabled OR coalesce(retry_at_s > get_time(), false))::int
-                 - 40 * EXISTS (SELECT FROM drives WHERE loaded_tape_id = id)::int
-                 - 20 * EXISTS (SELECT FROM recall_jobs WHERE tape_id = id)::int
-                 + 70 * EXISTS (SELECT FROM mounts WHERE tape_id = id AND kind = 'write')::int
+                 + get_unreadable_cost() * (is_disabled OR coalesce(retry_at_s > get_time(), false))::int
+                 - loaded_discount * EXISTS (SELECT FROM drives WHERE loaded_tape_id = id)::int
+                 - queued_discount * EXISTS (SELECT FROM recall_jobs WHERE tape_id = id)::int
+                 + write_mount_cost * EXISTS (SELECT FROM mounts WHERE tape_id = id AND kind = 'write')::int
           FROM tapes WHERE tape_id = id);
 END $$;
 
@@ -101,45 +114,52 @@ DECLARE
   migration_file_count CONSTANT bigint := 2e9;
   blocked_users text[] := get_blocked_users();
   costs jsonb := (SELECT jsonb_object_agg(tape_id, get_read_cost(tape_id))
-                  FROM (SELECT DISTINCT tape_id + 0 tape_id FROM segments WHERE file_id = ANY (file_ids) AND detached_tape_id IS NULL) used);
+                  FROM (SELECT DISTINCT bypass_index(tape_id) tape_id FROM segments
+                        WHERE file_id = ANY (file_ids) AND detached_tape_id IS NULL) used);
 BEGIN
-  INSERT INTO recall_jobs AS queued (file_id, tape_id, position, size, created_at_s, user_name, request_file_count, shared_users)
+  INSERT INTO recall_jobs AS queued (file_id, tape_id, position, size, created_at_s, user_name, request_file_count,
+                                     shared_users)
   SELECT file_id, tape_id, position, size, get_time(), coalesce(owner.user_name, ''),
          coalesce(owner.file_count, CASE WHEN copy_pool_ids IS NULL OR is_repacking THEN repack_file_count
                                          WHEN has_copies_of_class(file_id) THEN migration_file_count
                                          ELSE repack_file_count END),
-         (SELECT array_agg(DISTINCT user_name) FROM stage_files WHERE file_id = files.file_id HAVING min(user_name) <> max(user_name))
+         (SELECT array_agg(DISTINCT user_name) FROM stage_files WHERE file_id = files.file_id
+          HAVING min(user_name) <> max(user_name))
   FROM files CROSS JOIN LATERAL (
     SELECT tape_id, position, is_repacking
     FROM (SELECT *, (costs->(tape_id::text))::int cost,
                  (SELECT count(*) > 0 FROM recall_jobs
-                  WHERE file_id = copy.file_id AND tape_id + 0 = copy.tape_id AND position + 0 = copy.position) is_current
+                  WHERE file_id = copy.file_id AND bypass_index(tape_id) = copy.tape_id
+                        AND bypass_index(position) = copy.position) is_current
           FROM tape_copies copy WHERE has_key(file_id, files.file_id)) copies
     -- Of the copies that are being repacked, the one with the earliest deadline has the highest priority for a drive.
-    ORDER BY NOT is_healthy, is_rerouting AND cost >= 900,
-             CASE WHEN is_repacking AND cost < 900
+    ORDER BY NOT is_healthy, is_rerouting AND NOT is_readable_cost(cost),
+             CASE WHEN is_repacking AND is_readable_cost(cost)
                   THEN (SELECT oldest_delete_at_s FROM tapes WHERE tape_id = copies.tape_id) END,
-             is_current = (is_rerouting AND cost < 900), cost, hashint4(tape_id)
+             is_current = (is_rerouting AND is_readable_cost(cost)), cost, hashint4(tape_id)
     LIMIT 1) source
   -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
   LEFT JOIN LATERAL (
     SELECT user_name, request.*
     FROM stage_files, LATERAL (SELECT file_count, created_at_s FROM stage_requests
                                WHERE request_id = stage_files.request_id OFFSET 0) request
-    WHERE file_id = files.file_id ORDER BY user_name = ANY (blocked_users), file_count, created_at_s DESC LIMIT 1) owner ON true
+    WHERE file_id = files.file_id
+    ORDER BY user_name = ANY (blocked_users), file_count, created_at_s DESC LIMIT 1) owner ON true
   WHERE file_id = ANY (file_ids)
   ON CONFLICT (file_id) DO UPDATE
   SET tape_id = excluded.tape_id, position = excluded.position, user_name = excluded.user_name,
       request_file_count = excluded.request_file_count, shared_users = excluded.shared_users,
       created_at_s = CASE queued.user_name WHEN excluded.user_name THEN queued.created_at_s ELSE get_time() END
   WHERE (queued.tape_id, queued.position, queued.user_name, queued.request_file_count, queued.shared_users)
-        IS DISTINCT FROM (excluded.tape_id, excluded.position, excluded.user_name, excluded.request_file_count, excluded.shared_users);
+        IS DISTINCT FROM (excluded.tape_id, excluded.position, excluded.user_name, excluded.request_file_count,
+                          excluded.shared_users);
 END $$;
 
 -- Creates and removes the jobs, pins and notices that the files' states call for. Repack, repair and recall are all
 -- this one rule, so it is safe to call at any time. Without may_pin, requests for an unpinned file on disk are left to
 -- grant_pins. Each step is one statement for all files, and is skipped if no file needs it.
-CREATE FUNCTION reconcile_locked_files(file_ids bigint[], may_pin boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION reconcile_locked_files(file_ids bigint[],
+                                       may_pin boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE ids record;
 BEGIN
   IF cardinality(file_ids) > 0 IS NOT TRUE THEN RETURN; END IF;
@@ -166,7 +186,7 @@ BEGIN
   IF ids.to_fail IS NOT NULL THEN
     PERFORM fail_stage_files(ids.to_fail, 'the file is lost: it has no replica and no tape copy');
     -- A mount may have read its job's data already.
-    DELETE FROM archive_jobs WHERE file_id = ANY (ids.to_fail) AND mount_id + 0 IS NULL;
+    DELETE FROM archive_jobs WHERE file_id = ANY (ids.to_fail) AND bypass_index(mount_id) IS NULL;
   END IF;
   IF ids.to_switch IS NOT NULL THEN PERFORM queue_copied_files(ids.to_switch); END IF;
   IF ids.to_notify IS NOT NULL THEN PERFORM notify_replicas(ids.to_notify); END IF;
@@ -182,7 +202,8 @@ CREATE FUNCTION queue_archive_jobs(file_ids bigint[]) RETURNS void LANGUAGE plpg
 BEGIN
   INSERT INTO archive_jobs (file_id, copy_number, pool_id, size, dataset_id, created_at_s, is_repack)
   SELECT file_id, copy_number, pool_id, size, dataset_id, get_time(),
-         is_archived OR (SELECT count(*) > 0 FROM segments WHERE file_id = file_states.file_id AND copy_number = copies.copy_number)
+         is_archived OR (SELECT count(*) > 0 FROM segments
+                         WHERE file_id = file_states.file_id AND copy_number = copies.copy_number)
   FROM file_states, unnest(coalesce(copy_pool_ids, pool_ids)) WITH ORDINALITY copies (pool_id, copy_number)
   WHERE file_id = ANY (file_ids) AND copy_number <> ALL (current_copy_numbers)
         AND (copy_pool_ids IS NULL OR copy_number = ANY (list_missing_copies(file_id)))

@@ -38,7 +38,7 @@ LANGUAGE plpgsql STABLE AS $$
 DECLARE upload uploads;
 BEGIN
   IF is_file_disputed(id) THEN RETURN 'disputed'; END IF;
-  IF EXISTS (SELECT FROM replicas WHERE file_id = id AND replica_id + 0 = target_replica_id) THEN
+  IF EXISTS (SELECT FROM replicas WHERE file_id = id AND bypass_index(replica_id) = target_replica_id) THEN
     RETURN 'unexplained';
   END IF;
   IF has_unlink_order THEN RETURN 'removed'; END IF;
@@ -54,7 +54,8 @@ END $$;
 CREATE FUNCTION select_replica_state(id bigint, target_replica_id bigint, has_unlink_order boolean DEFAULT false)
 RETURNS TABLE (state text) LANGUAGE sql STABLE
 BEGIN ATOMIC
-  SELECT coalesce((SELECT state FROM replica_states WHERE file_id = id AND replica_id + 0 = target_replica_id LIMIT 1),
+  SELECT coalesce((SELECT state FROM replica_states
+                   WHERE file_id = id AND bypass_index(replica_id) = target_replica_id LIMIT 1),
                   get_unrecorded_state(id, target_replica_id, has_unlink_order))
   OFFSET 0;
 END;

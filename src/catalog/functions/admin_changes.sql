@@ -7,7 +7,9 @@ RETURN (SELECT make_error('not_found', format('there is no %s named "%s"', noun,
 
 CREATE FUNCTION check_new_name(noun text, name text) RETURNS jsonb LANGUAGE sql STABLE
 RETURN CASE WHEN name !~ '^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$'
-            THEN make_error('invalid_argument', format('%s name "%s" must be 1 to 64 letters, digits, dots, hyphens or underscores', noun, name)) END;
+            THEN make_error('invalid_argument',
+                            format('%s name "%s" must be 1 to 64 letters, digits, dots, hyphens or underscores', noun,
+                                   name)) END;
 
 CREATE FUNCTION check_tape_names(names text[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -15,7 +17,8 @@ BEGIN
 END $$;
 
 CREATE FUNCTION check_directory(path text, id bigint) RETURNS jsonb LANGUAGE sql STABLE
-RETURN CASE WHEN id IS NULL THEN fail_not_found(path) WHEN is_file_id(id) THEN make_error('not_a_directory', path || ' is a file') END;
+RETURN CASE WHEN id IS NULL THEN fail_not_found(path)
+            WHEN is_file_id(id) THEN make_error('not_a_directory', path || ' is a file') END;
 
 -- sync_drives orders the mount of a drive that is down, or of a tape that is disabled, to stop.
 CREATE FUNCTION set_drives_up(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -25,7 +28,8 @@ DECLARE
   drive_ids int[];
 BEGIN
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
-  drive_ids := ARRAY(SELECT drive_id FROM drives WHERE (request->'selects_all')::boolean OR name = ANY (names) ORDER BY drive_id FOR UPDATE);
+  drive_ids := ARRAY(SELECT drive_id FROM drives WHERE (request->'selects_all')::boolean OR name = ANY (names)
+                     ORDER BY drive_id FOR UPDATE);
   UPDATE drives SET is_up = (request->'is_up')::boolean WHERE drive_id = ANY (drive_ids);
   RETURN make_item_count(cardinality(drive_ids));
 END $$;
@@ -80,7 +84,8 @@ END $$;
 
 -- Returns the error if two of the pools have tapes in one failure domain, counting a planned tape of `added_pool_id` in
 -- `added_library_id`. Precondition: the cluster's row is locked, which serializes changes of pools and classes.
-CREATE FUNCTION check_failure_domains(class_name text, pool_ids int[], added_pool_id int, added_library_id int) RETURNS jsonb
+CREATE FUNCTION check_failure_domains(class_name text, pool_ids int[], added_pool_id int,
+                                      added_library_id int) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT make_error('invalid_argument', format('pools %s of storage class %s would share the failure domain %s',
@@ -102,6 +107,8 @@ DECLARE
   library libraries;
   pool int;
   last_tape tapes;
+  max_tape_count CONSTANT int := 100000;
+  min_capacity_bytes CONSTANT bigint := 10000;
 BEGIN
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM FROM cluster FOR UPDATE;
@@ -116,31 +123,36 @@ BEGIN
     CASE WHEN pool_name IS NULL THEN make_error('invalid_argument', 'the library has no tape in service; name a pool')
          WHEN pool IS NULL THEN make_error('not_found', format(
            'there is no pool named "%s"; see `fta pool ls` and `fta pool create`', pool_name)) END,
-    CASE WHEN tape_count NOT BETWEEN 1 AND 100000 THEN make_error('invalid_argument', format('tape_count is %s; expected 1 to 100000', tape_count))
-         WHEN coalesce(capacity, 0) NOT BETWEEN 10000 AND 1e15
+    CASE WHEN tape_count NOT BETWEEN 1 AND max_tape_count
+         THEN make_error('invalid_argument', format('tape_count is %s; expected 1 to %s', tape_count, max_tape_count))
+         WHEN coalesce(capacity, 0) NOT BETWEEN min_capacity_bytes AND 1e15
          THEN make_error('invalid_argument', format('capacity_bytes is %s; expected 10 kB to 1 PB', capacity)) END,
     (SELECT refusal FROM storage_classes, check_failure_domains(name, pool_ids, pool, library.library_id) refusal
      WHERE pool = ANY (pool_ids) AND refusal IS NOT NULL LIMIT 1));
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM add_tapes(library, pool, tape_count, capacity);
   RETURN store_outcome(request, fingerprint, to_jsonb(ARRAY(
-    SELECT name FROM tapes WHERE library_id = library.library_id AND tape_id > coalesce(last_tape.tape_id, 0) ORDER BY tape_id)));
+    SELECT name FROM tapes WHERE library_id = library.library_id AND tape_id > coalesce(last_tape.tape_id, 0)
+    ORDER BY tape_id)));
 END $$;
 
 CREATE FUNCTION define_storage_class(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   class_name text := request->>'name';
   pool_names text[] := to_text_array(request->'pools');
-  new_pool_ids int[] := ARRAY(SELECT (SELECT pool_id FROM pools WHERE name = pool_name) FROM unnest(pool_names) pool_name);
+  new_pool_ids int[] := ARRAY(SELECT (SELECT pool_id FROM pools WHERE name = pool_name)
+                              FROM unnest(pool_names) pool_name);
   refusal jsonb;
 BEGIN
   PERFORM FROM cluster FOR UPDATE;
   refusal := coalesce(
     check_new_name('class', class_name), check_names('pool', pool_names, ARRAY(SELECT name FROM pools)),
     CASE WHEN pool_names = '{}' OR (SELECT count(DISTINCT name) < count(*) FROM unnest(pool_names) name)
-         THEN make_error('invalid_argument', 'a storage class needs at least one pool, and a different pool for each copy') END,
+         THEN make_error('invalid_argument',
+                         'a storage class needs at least one pool, and a different pool for each copy') END,
     check_failure_domains(class_name, new_pool_ids, NULL, NULL),
-    (SELECT make_error('already_exists', format('storage class %s exists with other pools, and a class cannot change', name))
+    (SELECT make_error('already_exists',
+                       format('storage class %s exists with other pools, and a class cannot change', name))
      FROM storage_classes WHERE name = class_name AND pool_ids <> new_pool_ids));
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   INSERT INTO storage_classes (name, pool_ids) VALUES (class_name, new_pool_ids) ON CONFLICT DO NOTHING;

@@ -10,9 +10,11 @@ BEGIN
       'activity', CASE WHEN NOT is_alive THEN NULL
                        WHEN (report->'sequence_number')::bigint > sequence_number THEN report->>'activity'
                        ELSE activity END,
-      'tape', (SELECT name FROM tapes WHERE tape_id = coalesce(mount.tape_id, CASE WHEN drive.is_alive THEN drive.loaded_tape_id END)),
+      'tape', (SELECT name FROM tapes
+               WHERE tape_id = coalesce(mount.tape_id, CASE WHEN drive.is_alive THEN drive.loaded_tape_id END)),
       'mount_id', mount.mount_id, 'mount_kind', mount.kind)
-    FROM (SELECT *, (SELECT name FROM libraries WHERE library_id = drive_states.library_id) library_name FROM drive_states) drive
+    FROM (SELECT *, (SELECT name FROM libraries WHERE library_id = drive_states.library_id) library_name
+          FROM drive_states) drive
          LEFT JOIN LATERAL (SELECT * FROM mounts WHERE drive_id = drive.drive_id OFFSET 0) mount ON true,
          jsonb_extract_path(reports, drive.drive_id::text) report
     ORDER BY library_name, node_name, drive.drive_id));
@@ -30,9 +32,10 @@ BEGIN
     check_names('library', array_remove(ARRAY[request->>'library'], ''), ARRAY(SELECT name FROM libraries)),
     check_names('pool', array_remove(ARRAY[request->>'pool'], ''), ARRAY(SELECT name FROM pools)),
     to_jsonb(ARRAY(
-      SELECT to_jsonb(tape) || jsonb_build_object('library', (SELECT name FROM libraries WHERE library_id = tape.library_id),
-                                                  'pool', (SELECT name FROM pools WHERE pool_id = tape.pool_id),
-                                                  'drive', (SELECT name FROM drives WHERE loaded_tape_id = tape.tape_id LIMIT 1))
+      SELECT to_jsonb(tape)
+             || jsonb_build_object('library', (SELECT name FROM libraries WHERE library_id = tape.library_id),
+                                   'pool', (SELECT name FROM pools WHERE pool_id = tape.pool_id),
+                                   'drive', (SELECT name FROM drives WHERE loaded_tape_id = tape.tape_id LIMIT 1))
       FROM tape_states tape
       WHERE tape_id > after_id AND (names = '{}' OR name = ANY (names)) AND library_id = coalesce(library, library_id)
             AND pool_id = coalesce(pool, pool_id)
@@ -44,9 +47,11 @@ BEGIN
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object(
       'kind', kind, 'user', user_name, 'job_count', job_count, 'queued_bytes', byte_count,
-      'name', CASE kind WHEN 'recall' THEN (SELECT name FROM tapes WHERE tape_id = key) ELSE (SELECT name FROM pools WHERE pool_id = key) END,
+      'name', CASE kind WHEN 'recall' THEN (SELECT name FROM tapes WHERE tape_id = key)
+                        ELSE (SELECT name FROM pools WHERE pool_id = key) END,
       'oldest_age_s', CASE WHEN kind = 'recall' THEN oldest_age_s
-                           WHEN kind <> 'held_archive' THEN get_age(get_oldest_archive_time(key::int, kind = 'repack_archive')) END)
+                           WHEN kind <> 'held_archive'
+                           THEN get_age(get_oldest_archive_time(key::int, kind = 'repack_archive')) END)
     FROM queue_totals WHERE kind NOT IN ('unarchived', 'pin')
     ORDER BY CASE WHEN kind = 'recall' THEN -oldest_age_s END NULLS FIRST, kind, key LIMIT (request->>'limit')::int));
 END $$;
@@ -82,7 +87,8 @@ END $$;
 CREATE FUNCTION list_storage_classes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN to_jsonb(ARRAY(
-    SELECT jsonb_build_object('name', name, 'pools', ARRAY(SELECT (SELECT name FROM pools WHERE pool_id = id) FROM unnest(pool_ids) id))
+    SELECT jsonb_build_object('name', name, 'pools',
+                              ARRAY(SELECT (SELECT name FROM pools WHERE pool_id = id) FROM unnest(pool_ids) id))
     FROM storage_classes WHERE NOT is_removed ORDER BY name));
 END $$;
 
@@ -99,7 +105,8 @@ BEGIN
                               'operation', operation, 'path', path)
     FROM delete_log, unnest(paths) path
     WHERE request->>'user' IN ('', user_name)
-          AND (starts_with(path || '/', prefix) OR (operation = 'delete_directory' AND starts_with(prefix, path || '/')))
+          AND (starts_with(path || '/', prefix)
+               OR (operation = 'delete_directory' AND starts_with(prefix, path || '/')))
     ORDER BY log_id DESC LIMIT (request->>'limit')::int));
 END $$;
 
@@ -110,7 +117,8 @@ DECLARE
   row_limit int := request->>'limit';
 BEGIN
   RETURN coalesce(check_directory(request->>'path', directory_id), (
-    SELECT jsonb_build_object('file_count', count(size), 'size', sum(size), 'directory_names', array_agg(name) FILTER (WHERE is_directory),
+    SELECT jsonb_build_object('file_count', count(size), 'size', sum(size), 'directory_names',
+                              array_agg(name) FILTER (WHERE is_directory),
                               'next_after_name', CASE WHEN count(*) = row_limit THEN max(name) END)
     FROM (SELECT name, is_directory, (SELECT size FROM files WHERE file_id = entry_id) FROM entries
           WHERE parent_id = directory_id AND name > after_name ORDER BY name LIMIT row_limit) page));

@@ -2,7 +2,8 @@
 
 CREATE VIEW drive_states AS
 SELECT drives.*, node.name node_name,
-       CASE WHEN NOT is_up THEN 'down' WHEN NOT node.is_alive THEN 'offline' WHEN is_faulty THEN 'faulty' ELSE 'up' END state,
+       CASE WHEN NOT is_up THEN 'down' WHEN NOT node.is_alive THEN 'offline'
+            WHEN is_faulty THEN 'faulty' ELSE 'up' END state,
        node.is_alive
 FROM drives, LATERAL (SELECT * FROM nodes WHERE node_id = drives.node_id OFFSET 0) node;
 
@@ -18,7 +19,8 @@ END $$;
 
 CREATE VIEW tape_states AS
 SELECT tapes.*, CASE WHEN is_retired THEN get_retirement_state(tapes)
-                     WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL THEN 'lost' WHEN is_repacking THEN 'repacking'
+                     WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL THEN 'lost' WHEN is_repacking
+                                                                                                 THEN 'repacking'
                      WHEN is_scratch THEN 'scratch' WHEN is_full THEN 'full' ELSE 'filling' END state
 FROM tapes WHERE NOT is_removed;
 
@@ -30,14 +32,15 @@ CREATE FUNCTION get_buffer_status(reported_totals jsonb) RETURNS jsonb LANGUAGE 
 DECLARE
   oldest_at_s float8 := least(
     (SELECT min(get_oldest_archive_time(pool_id, false)) FROM pools),
-    (SELECT min(created_at_s + 0) FROM archive_jobs WHERE mount_id IS NOT NULL AND NOT is_repack),
-    (SELECT min(created_at_s + 0) FROM archive_jobs WHERE retry_at_s IS NOT NULL AND NOT is_repack));
+    (SELECT min(bypass_index(created_at_s)) FROM archive_jobs WHERE mount_id IS NOT NULL AND NOT is_repack),
+    (SELECT min(bypass_index(created_at_s)) FROM archive_jobs WHERE retry_at_s IS NOT NULL AND NOT is_repack));
 BEGIN
   RETURN coalesce(reported_totals, '{}')
       || (SELECT jsonb_build_object(
             'unarchived_files', sum(job_count) FILTER (WHERE kind = 'unarchived'),
             'unarchived_bytes', sum(byte_count) FILTER (WHERE kind = 'unarchived'),
-            'pinned_files', sum(job_count) FILTER (WHERE kind = 'pin'), 'pinned_bytes', sum(byte_count) FILTER (WHERE kind = 'pin'),
+            'pinned_files', sum(job_count) FILTER (WHERE kind = 'pin'),
+            'pinned_bytes', sum(byte_count) FILTER (WHERE kind = 'pin'),
             'oldest_unarchived_age_s', get_age(oldest_at_s))
           FROM queue_totals WHERE kind IN ('unarchived', 'pin'));
 END $$;
@@ -47,7 +50,8 @@ CREATE VIEW damaged_segments AS
 SELECT file_id FROM segments WHERE is_damaged
 UNION ALL
 SELECT lost.file_id FROM tapes, LATERAL (
-  SELECT file_id FROM segments WHERE tape_id = tapes.tape_id AND position + length > tapes.intact_length AND NOT is_damaged OFFSET 0) lost
+  SELECT file_id FROM segments
+  WHERE tape_id = tapes.tape_id AND position + length > tapes.intact_length AND NOT is_damaged OFFSET 0) lost
 WHERE intact_length IS NOT NULL;
 
 CREATE FUNCTION get_tape_status(counters jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -60,14 +64,16 @@ BEGIN
       FROM tape_states GROUP BY pool_id)
     SELECT jsonb_build_object(
       'capacity_bytes', sum(capacity_bytes), 'live_bytes', sum(live_bytes), 'dead_bytes', sum(dead_bytes),
-      'mount_count', round((counters->'mount_count')::numeric), 'read_bytes', round((counters->'tape_read_bytes')::numeric),
+      'mount_count', round((counters->'mount_count')::numeric),
+      'read_bytes', round((counters->'tape_read_bytes')::numeric),
       'written_bytes', round((counters->'tape_written_bytes')::numeric),
       'damaged_copy_count', (SELECT count(*) FROM damaged_segments),
       'lost_file_count', (SELECT count(*) FROM lost_files WHERE file_id > 0),
       'pools', jsonb_agg(jsonb_build_object(
         'name', name, 'tape_count', tape_count, 'scratch_tape_count', scratch_tape_count, 'free_bytes', free_bytes,
-        'archive_jobs', (SELECT sum(job_count) FROM queue_totals WHERE kind IN ('archive', 'repack_archive', 'held_archive')
-                                                                       AND key = pools.pool_id)) ORDER BY name))
+        'archive_jobs',
+        (SELECT sum(job_count) FROM queue_totals WHERE kind IN ('archive', 'repack_archive', 'held_archive')
+                                                       AND key = pools.pool_id)) ORDER BY name))
     FROM pools LEFT JOIN totals USING (pool_id));
 END $$;
 
@@ -104,16 +110,20 @@ BEGIN
     'backups', get_backup_status(),
     'queues', (
       SELECT jsonb_build_object(
-        'archive_jobs', sum(job_count) FILTER (WHERE kind <> 'recall'), 'archive_bytes', sum(byte_count) FILTER (WHERE kind <> 'recall'),
-        'recall_jobs', sum(job_count) FILTER (WHERE kind = 'recall'), 'recall_bytes', sum(byte_count) FILTER (WHERE kind = 'recall'),
+        'archive_jobs', sum(job_count) FILTER (WHERE kind <> 'recall'), 'archive_bytes',
+        sum(byte_count) FILTER (WHERE kind <> 'recall'),
+        'recall_jobs', sum(job_count) FILTER (WHERE kind = 'recall'), 'recall_bytes',
+        sum(byte_count) FILTER (WHERE kind = 'recall'),
         'oldest_recall_age_s', max(oldest_age_s) FILTER (WHERE kind = 'recall'))
       FROM queue_totals WHERE kind NOT IN ('unarchived', 'pin')),
     'reclaim', (
       SELECT jsonb_build_object(
-        'pending_purges', purge_count, 'repacking_tape_count', repacking_count, 'deadline_s', request->'reclaim_deadline_s',
+        'pending_purges', purge_count, 'repacking_tape_count', repacking_count, 'deadline_s',
+        request->'reclaim_deadline_s',
         'oldest_delete_age_s', get_age(least(unpurged.oldest_at_s, unreclaimed.oldest_at_s)))
       FROM (SELECT count(*) purge_count, min(deleted_at_s) oldest_at_s FROM purge_queue) unpurged,
-           (SELECT count(*) FILTER (WHERE is_repacking) repacking_count, min(oldest_delete_at_s) oldest_at_s FROM tapes) unreclaimed),
+           (SELECT count(*) FILTER (WHERE is_repacking) repacking_count, min(oldest_delete_at_s) oldest_at_s
+            FROM tapes) unreclaimed),
     'drives', (
       SELECT jsonb_build_object('total_count', count(*), 'usable_count', count(*) FILTER (WHERE state = 'up'),
                                 'busy_count', (SELECT count(*) FROM mounts))
@@ -124,23 +134,31 @@ BEGIN
       FROM nodes WHERE NOT is_removed));
 END $$;
 
+CREATE FUNCTION get_traffic_interval_s() RETURNS int LANGUAGE sql IMMUTABLE RETURN 5;
+CREATE FUNCTION get_traffic_slot_count() RETURNS int LANGUAGE sql IMMUTABLE RETURN 720;
+
 -- Only the leader deletes deltas, when it folds them, so the ring has one writer.
 CREATE FUNCTION record_traffic() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE interval_number bigint := floor(get_time() / 5);
+DECLARE interval_number bigint := floor(get_time() / get_traffic_interval_s());
 BEGIN
   INSERT INTO traffic_samples AS sample
-  SELECT interval_number % 720, interval_number * 5, sum(greatest(byte_count, 0)), sum(greatest(-byte_count, 0))
+  SELECT interval_number % get_traffic_slot_count(), interval_number * get_traffic_interval_s(),
+         sum(greatest(byte_count, 0)), sum(greatest(-byte_count, 0))
   FROM old_rows WHERE kind = 'unarchived' HAVING count(*) > 0
   ON CONFLICT (slot) DO UPDATE
   SET started_at_s = excluded.started_at_s,
-      ingested_bytes = excluded.ingested_bytes + sample.ingested_bytes * (sample.started_at_s = excluded.started_at_s)::int,
-      drained_bytes = excluded.drained_bytes + sample.drained_bytes * (sample.started_at_s = excluded.started_at_s)::int;
+      ingested_bytes = excluded.ingested_bytes
+                       + sample.ingested_bytes * (sample.started_at_s = excluded.started_at_s)::int,
+      drained_bytes = excluded.drained_bytes
+                      + sample.drained_bytes * (sample.started_at_s = excluded.started_at_s)::int;
   RETURN NULL;
 END $$;
 CREATE TRIGGER on_fold AFTER DELETE ON queue_deltas REFERENCING OLD TABLE old_rows EXECUTE FUNCTION record_traffic();
 
 CREATE FUNCTION get_traffic(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN jsonb_build_object('interval_s', 5, 'samples', ARRAY(
-    SELECT traffic_samples FROM traffic_samples WHERE get_time() - started_at_s BETWEEN 0 AND 3600 ORDER BY started_at_s));
+  RETURN jsonb_build_object('interval_s', get_traffic_interval_s(), 'samples', ARRAY(
+    SELECT traffic_samples FROM traffic_samples
+    WHERE get_time() - started_at_s BETWEEN 0 AND get_traffic_slot_count() * get_traffic_interval_s()
+    ORDER BY started_at_s));
 END $$;

@@ -5,7 +5,7 @@
 -- file whose name is damaged still goes to tape.
 CREATE FUNCTION get_header_path(id bigint, path text) RETURNS text LANGUAGE sql STABLE
 RETURN CASE WHEN path IS NULL THEN CASE WHEN is_linked_to_root(id) THEN '/lost+found/' || id END
-            WHEN octet_length(path) > 4096 OR split_part(path, '/', 66) <> ''
+            WHEN octet_length(path) > get_max_path_bytes() OR split_part(path, '/', get_max_path_depth() + 2) <> ''
             THEN format('/long-paths/%s/%s', id, get_base_name(path)) ELSE path END;
 
 -- Locks and returns the oldest claimable job of the datasets, or a row of nulls.
@@ -18,8 +18,9 @@ DECLARE
 BEGIN
   FOREACH dataset IN ARRAY dataset_ids LOOP
     SELECT * INTO job FROM archive_jobs
-    WHERE dataset_id = dataset AND pool_id + 0 = pool AND is_repack = is_repack_queue AND mount_id IS NULL AND retry_at_s IS NULL
-    ORDER BY created_at_s + 0 LIMIT 1 FOR UPDATE SKIP LOCKED;
+    WHERE dataset_id = dataset AND bypass_index(pool_id) = pool AND is_repack = is_repack_queue AND mount_id IS NULL
+          AND retry_at_s IS NULL
+    ORDER BY bypass_index(created_at_s) LIMIT 1 FOR UPDATE SKIP LOCKED;
     IF FOUND AND (oldest.file_id IS NULL OR job.created_at_s < oldest.created_at_s) THEN oldest := job; END IF;
   END LOOP;
   RETURN oldest;
@@ -54,7 +55,9 @@ BEGIN
   END IF;
   dataset := oldest.dataset_id;
   IF dataset = ANY (own_dataset_ids) OR age_s >= max_bypass_s * (1 + may_wait::int) THEN RETURN; END IF;
-  IF may_have_own_jobs THEN oldest_own := lock_oldest_dataset_job(own_dataset_ids, oldest.pool_id, oldest.is_repack); END IF;
+  IF may_have_own_jobs THEN
+    oldest_own := lock_oldest_dataset_job(own_dataset_ids, oldest.pool_id, oldest.is_repack);
+  END IF;
   may_have_own_jobs := oldest_own.file_id IS NOT NULL;
   IF may_have_own_jobs THEN
     dataset := oldest_own.dataset_id;
@@ -82,7 +85,7 @@ BEGIN
     SELECT file_id, copy_number, path, size, adler32, attempt_count, is_repack, abs(get_time() - created_at_s) age_s,
            replica_locations replicas
     FROM unnest(file_ids, paths) claimed (id, path),
-         LATERAL (SELECT * FROM archive_jobs WHERE has_key(file_id, id) AND pool_id + 0 = pool OFFSET 0) job,
+         LATERAL (SELECT * FROM archive_jobs WHERE has_key(file_id, id) AND bypass_index(pool_id) = pool OFFSET 0) job,
          LATERAL (SELECT adler32, replica_locations FROM file_states WHERE has_key(file_id, id) OFFSET 0) file
     ORDER BY min(created_at_s) OVER (PARTITION BY dataset_id), dataset_id, created_at_s, file_id) described));
 END $$;
@@ -123,9 +126,10 @@ DECLARE
            (SELECT size = archive_jobs.size FROM files WHERE has_key(file_id, archive_jobs.file_id)) has_file,
            (SELECT entries FROM entries WHERE has_key(entry_id, file_id) LIMIT 1) entry
     FROM archive_jobs
-    WHERE dataset_id = dataset AND pool_id + 0 = pool AND is_repack = mount.is_repack AND mount_id IS NULL AND retry_at_s IS NULL
+    WHERE dataset_id = dataset AND bypass_index(pool_id) = pool AND is_repack = mount.is_repack AND mount_id IS NULL
+          AND retry_at_s IS NULL
       AND (local_node_ids IS NULL OR is_due_or_local(file_id, created_at_s, local_wait_s, local_node_ids))
-    ORDER BY created_at_s + 0 FOR UPDATE SKIP LOCKED;
+    ORDER BY bypass_index(created_at_s) FOR UPDATE SKIP LOCKED;
   job record;
   directory_id bigint;
   directory_path text;
@@ -151,7 +155,8 @@ BEGIN
     claimed_paths := ARRAY(SELECT get_header_path(id, get_path(id)) FROM unnest(claimed_ids) id);
   END IF;
   is_batch := NOT mount.is_repack AND (
-    SELECT writes_batches FROM libraries WHERE library_id = (SELECT library_id FROM tapes WHERE tape_id = mount.tape_id));
+    SELECT writes_batches FROM libraries
+    WHERE library_id = (SELECT library_id FROM tapes WHERE tape_id = mount.tape_id));
   IF local_wait_s > 0 THEN local_node_ids := ARRAY(SELECT jsonb_array_elements(request->'local_node_ids')::int); END IF;
   WHILE NOT is_complete LOOP
     SELECT * INTO oldest FROM archive_jobs
@@ -190,9 +195,11 @@ BEGIN
         UPDATE archive_jobs SET retry_at_s = get_time() + deleted_file_delay_s
         WHERE file_id = job.file_id AND copy_number = job.copy_number;
         claimed_count := claimed_count + 1;  -- Bounds the transaction while a large delete is being purged.
-      ELSIF (job_bytes > free_bytes AND job_bytes > blank_bytes)  -- It needs a larger tape, and must block no other job.
+      -- It needs a larger tape, and must block no other job.
+      ELSIF (job_bytes > free_bytes AND job_bytes > blank_bytes)
             OR (is_repair AND job_bytes > repair_space_bytes) THEN
-        UPDATE archive_jobs SET retry_at_s = get_time() + 10 WHERE file_id = job.file_id AND copy_number = job.copy_number;
+        UPDATE archive_jobs SET retry_at_s = get_time() + 10
+        WHERE file_id = job.file_id AND copy_number = job.copy_number;
         claimed_count := claimed_count + 1;
       ELSE
         IF is_batch THEN batch_bytes := least(batch_bytes, max_batch_bytes - job.age_s * batch_bytes_per_s); END IF;
@@ -214,11 +221,12 @@ BEGIN
     CLOSE dataset_jobs;
     -- A file has at most one copy in a pool.
     UPDATE archive_jobs SET mount_id = mount.mount_id, claim_id = claim
-    WHERE file_id = ANY (claimed_ids[first_index:]) AND pool_id + 0 = pool;
+    WHERE file_id = ANY (claimed_ids[first_index:]) AND bypass_index(pool_id) = pool;
     is_complete := is_complete OR claimed_bytes >= greatest((request->'min_bytes')::bigint, 1);
   END LOOP;
   IF own_dataset_ids <> stored_dataset_ids THEN
-    INSERT INTO tape_datasets VALUES (mount.tape_id, own_dataset_ids) ON CONFLICT (tape_id) DO UPDATE SET dataset_ids = own_dataset_ids;
+    INSERT INTO tape_datasets VALUES (mount.tape_id, own_dataset_ids) ON CONFLICT (tape_id) DO UPDATE
+    SET dataset_ids = own_dataset_ids;
   END IF;
   RETURN json_build_object('is_tape_full', is_tape_full, 'is_waiting', is_waiting, 'is_batch', is_batch,
                            'jobs', describe_claimed_jobs(claimed_ids, claimed_paths, pool));
@@ -234,7 +242,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM replicas WHERE file_id = id) THEN unreadable_ids := lock_files(ARRAY[id]); END IF;
   UPDATE archive_jobs SET mount_id = NULL, claim_id = NULL, attempt_count = attempt_count + 1,
                           retry_at_s = get_time() + (request->'retry_delay_s')::float8
-  WHERE file_id = id AND copy_number = (request->>'copy_number')::smallint AND mount_id + 0 = mount.mount_id;
+  WHERE file_id = id AND copy_number = (request->>'copy_number')::smallint AND bypass_index(mount_id) = mount.mount_id;
   PERFORM reconcile_files(unreadable_ids);  -- Drops the job if the file is lost.
   RETURN '{}';
 END $$;
@@ -248,7 +256,8 @@ BEGIN
     NULL::written_segment, jsonb_path_query_array(requests, '$[*].segments[*]'))));
 END $$;
 
-CREATE TYPE written_segment AS (file_id bigint, copy_number smallint, "position" bigint, length bigint, size bigint, adler32 bigint);
+CREATE TYPE written_segment AS (file_id bigint, copy_number smallint, "position" bigint, length bigint, size bigint,
+                                adler32 bigint);
 
 -- Locks the files, then tape_ids and the tapes that lose a segment. Returns true if there is such a segment.
 CREATE FUNCTION lock_written_segments(tape_ids int[], written written_segment[]) RETURNS boolean LANGUAGE plpgsql AS $$
@@ -273,7 +282,7 @@ DECLARE
   replaced record;
   ids record;
 BEGIN
-  WITH finished AS (DELETE FROM archive_jobs WHERE file_id = ANY (file_ids) AND mount_id + 0 = mount.mount_id
+  WITH finished AS (DELETE FROM archive_jobs WHERE file_id = ANY (file_ids) AND bypass_index(mount_id) = mount.mount_id
                     AND ((file_id, copy_number) IN (SELECT file_id, copy_number FROM unnest(written))) IS TRUE
                     RETURNING file_id, copy_number)
   SELECT array_agg(segment), array_agg((segment).file_id) INTO live, file_ids
@@ -341,7 +350,8 @@ BEGIN
   INTO total FROM unnest(swap_in_segments(mount, written, replaces_copies));
   UPDATE tapes SET past_end_positions = '{}',  -- The mount has written this generation to the cartridge memory.
                    end_position = new_end_position, last_file_id = (request->'segments'->-1->>'file_id')::bigint,
-                   is_scratch = is_scratch AND cardinality(written) = 0, live_file_count = live_file_count + total.live_count,
+                   is_scratch = is_scratch AND cardinality(written) = 0,
+                   live_file_count = live_file_count + total.live_count,
                    live_bytes = live_bytes + total.live_bytes, dead_bytes = dead_bytes + total.dead_bytes,
                    max_file_bytes = greatest(max_file_bytes, total.max_file_bytes),
                    first_dead_position = least(first_dead_position,

@@ -1,6 +1,6 @@
 -- See DeleteFiles in namespace_operations.h.
 
-CREATE TYPE listed_directory AS (path text, names text[], entry_id bigint, is_protected boolean);
+CREATE TYPE listed_directory AS (path text, names text[], entry_id bigint, inherits_protection boolean);
 
 -- Returns the directories that exist, resolved. Nothing can be created below the others until the commit, because
 -- create_directories locks a file or inserts a placeholder.
@@ -10,7 +10,7 @@ DECLARE
   resolved listed_directory[];
   absent listed_directory[];
 BEGIN
-  SELECT array_agg((path, names, target.entry_id, target.is_protected)::listed_directory)
+  SELECT array_agg((path, names, target.entry_id, target.inherits_protection)::listed_directory)
            FILTER (WHERE NOT is_file_id(target.entry_id)),
          array_agg(listed) FILTER (WHERE is_file_id(target.entry_id) IS NOT FALSE)
   INTO resolved, absent FROM unnest(directories) listed, select_resolution(path) target;
@@ -31,11 +31,11 @@ BEGIN
   WHERE path || '/' || name NOT IN (SELECT unnest(deleted_paths)) ON CONFLICT DO NOTHING;
   -- A name that conflicts and is not found is tried again too.
   RETURN ARRAY(
-    SELECT (path, array_agg(name), entry_id, is_protected)::listed_directory
+    SELECT (path, array_agg(name), entry_id, inherits_protection)::listed_directory
     FROM unnest(directories) listed, unnest(names) name
     WHERE CASE WHEN path || '/' || name NOT IN (SELECT unnest(deleted_paths))
                THEN (SELECT is_file_id(entry_id) FROM select_child(listed.entry_id, name)) IS NOT FALSE END
-    GROUP BY path, entry_id, is_protected);
+    GROUP BY path, entry_id, inherits_protection);
 END $$;
 
 -- Precondition: the paths are locked, and each directory's names are distinct. Detaches the files among them, unless
@@ -54,7 +54,8 @@ BEGIN
       DELETE FROM entries
       WHERE ctid = ANY (ARRAY(
         SELECT (SELECT ctid FROM entries WHERE has_key(parent_id, listed.entry_id) AND has_key(name, listed_name))
-        FROM (SELECT entry_id, unnest(names) listed_name FROM unnest(directories) WHERE NOT is_protected) listed))
+        FROM (SELECT entry_id, unnest(names) listed_name FROM unnest(directories)
+              WHERE NOT inherits_protection) listed))
         AND NOT is_directory
       RETURNING entry_id, concat(paths_by_id->>parent_id::text, '/', name) path)
     SELECT array_agg(entry_id) ids, array_agg(path) paths INTO detached FROM removed;
@@ -64,8 +65,8 @@ BEGIN
     directories := lock_absent_names(directories, deleted_paths);
     protected_paths := protected_paths || ARRAY(
       SELECT path || '/' || name FROM unnest(directories) listed, unnest(names) name
-      WHERE is_protected AND (SELECT is_file_id(entry_id) FROM select_child(listed.entry_id, name)));
-    directories := ARRAY(SELECT listed FROM unnest(directories) listed WHERE NOT is_protected);
+      WHERE inherits_protection AND (SELECT is_file_id(entry_id) FROM select_child(listed.entry_id, name)));
+    directories := ARRAY(SELECT listed FROM unnest(directories) listed WHERE NOT inherits_protection);
     IF cardinality(directories) = 0 THEN RETURN; END IF;
   END LOOP;
   PERFORM raise_name_damage(directories[1].entry_id, directories[1].names[1]);
@@ -114,11 +115,11 @@ BEGIN
   END IF;
   deleted_ids := coalesce(deleted_ids, '{}');
   IF cardinality(deleted_ids) < cardinality(paths) THEN
-    DELETE FROM entries WHERE entry_id < 0 AND entry_id + 0 < 0;  -- See has_key.
-    SELECT coalesce(array_agg(path_index) FILTER (WHERE NOT is_protected), '{}'),
-           array_agg(path_index) FILTER (WHERE is_protected)
+    DELETE FROM entries WHERE entry_id < 0 AND bypass_index(entry_id) < 0;  -- See has_key.
+    SELECT coalesce(array_agg(path_index) FILTER (WHERE NOT inherits_protection), '{}'),
+           array_agg(path_index) FILTER (WHERE inherits_protection)
     INTO not_found_indexes, protected_indexes
-    FROM (SELECT min(number) - 1 path_index, bool_or(path IN (SELECT unnest(protected_paths))) is_protected
+    FROM (SELECT min(number) - 1 path_index, bool_or(path IN (SELECT unnest(protected_paths))) inherits_protection
           FROM unnest(paths) WITH ORDINALITY listed (path, number)
           WHERE path NOT IN (SELECT unnest(deleted_paths)) GROUP BY path COLLATE "C" ORDER BY 1) remaining;
   END IF;

@@ -55,6 +55,7 @@ FROM (SELECT *, coalesce((SELECT class_id FROM class_migrations WHERE has_key(mi
 
 -- The copies that a migrating file lacks, for its own class or its final one.
 CREATE FUNCTION list_missing_copies(id bigint) RETURNS int[] LANGUAGE plpgsql STABLE AS $$
+DECLARE page_row_count CONSTANT int := 1000;
 BEGIN
   RETURN ARRAY(SELECT copy_number
                FROM migrating_files, unnest(copy_pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
@@ -64,7 +65,7 @@ END $$;
 
 -- An estimate of the tape space of files, with their framing.
 CREATE FUNCTION estimate_tape_bytes(byte_count numeric, file_count numeric) RETURNS bigint LANGUAGE sql IMMUTABLE
-RETURN 1.001 * byte_count + 1000 * file_count;
+RETURN 1.001 * byte_count + page_row_count * file_count;
 
 -- The space that pending files will take in a pool.
 CREATE FUNCTION get_migration_bytes(pool int) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
@@ -213,15 +214,16 @@ END $$;
 CREATE FUNCTION retry_migrating_files(row_limit int) RETURNS int LANGUAGE plpgsql AS $$
 DECLARE
   page_interval_s CONSTANT float8 := 5;
-  after_id bigint := (SELECT after_file_id FROM migration_cursor WHERE resume_at_uptime_s <= get_uptime());
+  after_id bigint := (SELECT after_file_id FROM migration_cursor WHERE resume_at_uptime_s <= get_service_time());
   -- The expression selects the partial index.
-  file_ids bigint[] := ARRAY(SELECT file_id FROM files WHERE copy_pool_ids IS NOT NULL AND file_id + 0 > after_id
-                             ORDER BY file_id + 0 LIMIT row_limit);
+  file_ids bigint[] := ARRAY(SELECT file_id FROM files
+                             WHERE copy_pool_ids IS NOT NULL AND bypass_index(file_id) > after_id
+                             ORDER BY bypass_index(file_id) LIMIT row_limit);
 BEGIN
   IF file_ids = '{}' AND coalesce(after_id, 0) = 0 THEN RETURN 0; END IF;
   PERFORM reconcile_migrating_files(lock_files(file_ids));
   UPDATE migration_cursor SET after_file_id = coalesce(file_ids[row_limit], 0),
-                              resume_at_uptime_s = get_uptime() + page_interval_s;
+                              resume_at_uptime_s = get_service_time() + page_interval_s;
   RETURN cardinality(file_ids);
 END $$;
 

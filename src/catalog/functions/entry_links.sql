@@ -69,9 +69,10 @@ CREATE VIEW name_disagreements (entry_id, detail) AS
 WITH queued AS (SELECT unnest(coalesce(file_ids, ARRAY[directory_id])) entry_id FROM purge_queue),
 names AS (
   SELECT entry_id, parent_id, name, sum(entry_count) entry_count, sum(link_count) link_count
-  FROM (SELECT entry_id + 0 entry_id, parent_id, name, is_protected, 1 entry_count, 0 link_count FROM entries
+  FROM (SELECT bypass_index(entry_id) entry_id, parent_id, name, is_protected, 1 entry_count, 0 link_count FROM entries
         UNION ALL
-        SELECT entry_id + 0, parent_id, name, is_protected, 0, 1 FROM entry_links WHERE NOT is_deleted) records
+        SELECT bypass_index(entry_id), parent_id, name, is_protected, 0, 1 FROM entry_links
+        WHERE NOT is_deleted) records
   GROUP BY entry_id, parent_id, name, is_protected)
 SELECT entry_id, format('%s rows of entries and %s of entry_links record its name "%s" in directory %s', entry_count,
                         link_count, name, parent_id)
@@ -81,11 +82,14 @@ SELECT unnest(array_agg(entry_id)), format('%s entries have the name "%s" in dir
 FROM names WHERE entry_count > 0 AND link_count > 0 GROUP BY parent_id, name HAVING count(*) > 1
 UNION ALL
 SELECT entry_id, 'entry_links records its delete, and purge_queue does not' FROM entry_links link
-WHERE is_deleted AND NOT EXISTS (SELECT FROM queued WHERE entry_id = link.entry_id + 0)
+WHERE is_deleted AND NOT EXISTS (SELECT FROM queued WHERE entry_id = bypass_index(link.entry_id))
 UNION ALL
-SELECT parent_id + 0, format('it has no name, and is the directory of %s entries', count(*)) FROM entries child
-WHERE entry_id <> 1 AND NOT EXISTS (SELECT FROM entries WHERE is_directory AND entry_id + 0 = child.parent_id + 0)
-      AND NOT EXISTS (SELECT FROM purge_queue WHERE directory_id = child.parent_id + 0 AND after_name < child.name)
+SELECT bypass_index(parent_id), format('it has no name, and is the directory of %s entries', count(*))
+FROM entries child
+WHERE entry_id <> 1
+      AND NOT EXISTS (SELECT FROM entries WHERE is_directory AND bypass_index(entry_id) = bypass_index(child.parent_id))
+      AND NOT EXISTS (SELECT FROM purge_queue
+                      WHERE directory_id = bypass_index(child.parent_id) AND after_name < child.name)
 GROUP BY 1;
 
 CREATE VIEW name_alarms (message) AS

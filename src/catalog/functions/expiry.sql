@@ -2,12 +2,14 @@
 
 CREATE FUNCTION expire_pins(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  now_s float8 := get_uptime();
+  now_s float8 := get_service_time();
   file_ids bigint[];
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
-  file_ids := lock_files(ARRAY(SELECT file_id FROM stage_files WHERE pin_expires_at_s <= now_s LIMIT (request->>'limit')::int));
-  UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL WHERE file_id = ANY (file_ids) AND coalesce(pin_expires_at_s <= now_s, false);
+  file_ids := lock_files(ARRAY(SELECT file_id FROM stage_files
+                               WHERE pin_expires_at_s <= now_s LIMIT (request->>'limit')::int));
+  UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL
+  WHERE file_id = ANY (file_ids) AND coalesce(pin_expires_at_s <= now_s, false);
   PERFORM finish_pins(file_ids);
   RETURN make_item_count(cardinality(file_ids));
 END $$;
@@ -41,11 +43,13 @@ BEGIN
                    retry_at_s = CASE WHEN failed_at_s > now_s + 1 THEN NULL ELSE retry_at_s END,
                    failed_at_s = CASE WHEN failed_at_s > now_s + 1 THEN NULL ELSE failed_at_s END
   WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM tapes
-                             WHERE tape_id > 0 AND greatest(oldest_delete_at_s, tail_since_s, verified_at_s, failed_at_s) > now_s + 1
+                             WHERE tape_id > 0 AND greatest(oldest_delete_at_s, tail_since_s, verified_at_s,
+                                                            failed_at_s) > now_s + 1
                              LIMIT row_limit FOR UPDATE SKIP LOCKED));
   GET DIAGNOSTICS tape_count = ROW_COUNT;
   UPDATE archive_jobs SET retry_at_s = NULL
-  WHERE ctid = ANY (ARRAY(SELECT ctid FROM archive_jobs WHERE retry_at_s > now_s + 61 LIMIT row_limit FOR UPDATE SKIP LOCKED));
+  WHERE ctid = ANY (ARRAY(SELECT ctid FROM archive_jobs
+                          WHERE retry_at_s > now_s + 61 LIMIT row_limit FOR UPDATE SKIP LOCKED));
   GET DIAGNOSTICS job_count = ROW_COUNT;
   RETURN make_item_count(tape_count + job_count);
 END $$;
@@ -53,9 +57,11 @@ END $$;
 CREATE FUNCTION expire_records(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit int := request->>'limit';
-  now_uptime_s float8 := get_uptime();
-  client_key_cutoff_s float8 := now_uptime_s - (request->'idempotency_key_lifetime_s')::float8;
-  retry_cutoff_s float8 := now_uptime_s - 600;
+  service_time_s float8 := get_service_time();
+  client_key_cutoff_s float8 := service_time_s - (request->'idempotency_key_lifetime_s')::float8;
+  retry_lifetime_s CONSTANT float8 := 600;  -- No node repeats a call for longer.
+  max_upload_duration_s CONSTANT float8 := 86400;
+  retry_cutoff_s float8 := service_time_s - retry_lifetime_s;
   stage_cutoff_s float8 := get_time() - (request->'stage_request_lifetime_s')::float8;
   item_count int;
   id uuid;
@@ -65,8 +71,10 @@ BEGIN
                 + expire_outcomes(false, retry_cutoff_s, row_limit);
   DELETE FROM delete_log WHERE log_id = ANY (ARRAY(SELECT log_id FROM delete_log ORDER BY log_id LIMIT row_limit))
                                AND deleted_at_s < get_time() - (request->'delete_log_lifetime_s')::float8;
-  PERFORM abort_uploads(ARRAY(SELECT file_id FROM uploads WHERE NOT is_aborted AND uptime_s < now_uptime_s - 86400));
-  FOR id IN SELECT request_id FROM stage_requests WHERE checked_at_s < stage_cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED LOOP
+  PERFORM abort_uploads(ARRAY(SELECT file_id FROM uploads
+                              WHERE NOT is_aborted AND uptime_s < service_time_s - max_upload_duration_s));
+  FOR id IN SELECT request_id FROM stage_requests
+            WHERE checked_at_s < stage_cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED LOOP
     IF EXISTS (SELECT FROM stage_files WHERE request_id = id AND coalesce(file_id, 0) <> 0) THEN
       UPDATE stage_requests SET checked_at_s = get_time() WHERE request_id = id;
     ELSE

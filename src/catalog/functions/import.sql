@@ -23,22 +23,26 @@ BEGIN
   IF last_file.file_id IS NULL OR EXISTS (SELECT FROM mounts WHERE tape_id = ANY (tape_ids))
      OR ARRAY(SELECT pool_id FROM tapes WHERE tape_id = ANY (tape_ids) AND is_scratch AND NOT is_retired ORDER BY 1)
         <> class.pool_ids THEN
-    RETURN make_error('precondition_failed', 'an import needs files, and one idle scratch tape in each pool of the default class');
+    RETURN make_error('precondition_failed',
+                      'an import needs files, and one idle scratch tape in each pool of the default class');
   END IF;
   FOR directory IN SELECT get_parent_path(path) path, array_agg(file_id) file_ids, array_agg(get_base_name(path)) names
                    FROM unnest(imported) GROUP BY 1 ORDER BY 1 LOOP
     INSERT INTO entries (entry_id, name, parent_id, is_directory, created_at_s)
-    SELECT *, (SELECT create_directories(directory.path)), false, get_time() FROM unnest(directory.file_ids, directory.names);
+    SELECT *, (SELECT create_directories(directory.path)), false, get_time()
+    FROM unnest(directory.file_ids, directory.names);
   END LOOP;
   INSERT INTO files SELECT file_id, size, adler32, hashtextextended(get_parent_path(path), 0) | 1, class.class_id, true
   FROM unnest(imported);
   INSERT INTO segments (file_id, position, length, tape_id, copy_number)
   SELECT file_id, position, length, tape_id, array_position(class.pool_ids, pool_id) FROM tapes, unnest(imported)
   WHERE tape_id = ANY (tape_ids) AND size > 0;
-  UPDATE tapes SET capacity_bytes = (request->>'capacity_bytes')::bigint, end_position = last_file.position + last_file.length,
+  UPDATE tapes
+  SET capacity_bytes = (request->>'capacity_bytes')::bigint, end_position = last_file.position + last_file.length,
                    last_file_id = last_file.file_id, is_scratch = false, is_full = true, verified_at_s = get_time(),
                    (live_file_count, live_bytes, max_file_bytes) =
-                     (SELECT count(*), coalesce(sum(size), 0), greatest(max_file_bytes, max(size)) FROM unnest(imported) WHERE size > 0)
+                     (SELECT count(*), coalesce(sum(size), 0), greatest(max_file_bytes, max(size))
+                      FROM unnest(imported) WHERE size > 0)
   WHERE tape_id = ANY (tape_ids);
   RETURN '{}';
 EXCEPTION WHEN unique_violation OR not_null_violation THEN

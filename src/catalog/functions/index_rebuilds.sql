@@ -18,13 +18,16 @@ WHERE indrelid = ANY ('{entries, entry_links, files, replicas, segments}'::regcl
 -- sizes, so a rebuild waits for it. Half-full pages are normal after splits, which gives 1.8 times the compact size.
 CREATE FUNCTION get_index_statement(request jsonb) RETURNS jsonb LANGUAGE plpgsql
 SET enable_seqscan = on SET enable_hashjoin = on AS $$
+DECLARE min_excess_bytes CONSTANT int := 65536;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   RETURN jsonb_build_object('sql', (
-    SELECT format(CASE WHEN is_valid THEN 'REINDEX INDEX CONCURRENTLY %s' ELSE 'DROP INDEX CONCURRENTLY IF EXISTS %s' END,
+    SELECT format(CASE WHEN is_valid THEN 'REINDEX INDEX CONCURRENTLY %s'
+                       ELSE 'DROP INDEX CONCURRENTLY IF EXISTS %s' END,
                   index_name)
     FROM index_sizes
     WHERE NOT EXISTS (SELECT FROM pg_stat_progress_create_index)
-          AND (NOT is_valid OR actual_bytes > 2 * compact_bytes + 65536 AND NOT EXISTS (SELECT FROM purge_queue))
+          AND (NOT is_valid OR actual_bytes > 2 * compact_bytes + min_excess_bytes
+                               AND NOT EXISTS (SELECT FROM purge_queue))
     ORDER BY is_valid, actual_bytes - compact_bytes DESC LIMIT 1));
 END $$;

@@ -5,7 +5,8 @@ WITH purged_files AS (SELECT unnest(file_ids) file_id FROM purge_queue),
 files_without_replica AS MATERIALIZED (
   SELECT file_id FROM files
   WHERE file_id IN (SELECT file_id FROM files WHERE NOT is_archived UNION ALL
-                    SELECT file_id FROM segments LEFT JOIN tapes USING (tape_id) WHERE is_damaged OR intact_length IS NOT NULL)),
+                    SELECT file_id FROM segments LEFT JOIN tapes USING (tape_id)
+                    WHERE is_damaged OR intact_length IS NOT NULL)),
 required_copies AS (
   SELECT file_id, is_archived, copy_number, pool_id
   FROM files JOIN storage_classes USING (class_id), unnest(pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
@@ -21,28 +22,33 @@ WHERE NOT EXISTS (SELECT FROM entries WHERE entry_id = file_id)
 UNION ALL
 SELECT 'row_without_file', file_id::text, table_name
 FROM (SELECT file_id, 'replicas' table_name FROM replicas UNION ALL SELECT file_id, 'segments' FROM segments
-      UNION ALL SELECT file_id, 'archive_jobs' FROM archive_jobs UNION ALL SELECT file_id, 'recall_jobs' FROM recall_jobs
+      UNION ALL SELECT file_id, 'archive_jobs' FROM archive_jobs
+      UNION ALL SELECT file_id, 'recall_jobs' FROM recall_jobs
       UNION ALL SELECT file_id, 'stage_files' FROM stage_files WHERE file_id IS NOT NULL) dependents
 WHERE NOT EXISTS (SELECT FROM files WHERE file_id = dependents.file_id)
 UNION ALL
-SELECT 'missing_tape_copy', required.file_id::text, format('copy %s of %s is neither in its pool nor queued', required.copy_number, get_path(required.file_id))
+SELECT 'missing_tape_copy', required.file_id::text,
+       format('copy %s of %s is neither in its pool nor queued', required.copy_number, get_path(required.file_id))
 FROM required_copies required LEFT JOIN segments USING (file_id, copy_number)
      LEFT JOIN tapes ON tapes.tape_id = coalesce(segments.tape_id, detached_tape_id)
      LEFT JOIN archive_jobs job USING (file_id, copy_number)
 WHERE CASE WHEN tapes.pool_id IS DISTINCT FROM required.pool_id AND (is_archived OR job.file_id IS NULL)
            THEN get_path(required.file_id) IS NOT NULL END
 UNION ALL
-SELECT 'lost_file', file_id::text, get_path(file_id) || ' has no replica and no healthy tape copy' FROM files_without_replica
+SELECT 'lost_file', file_id::text, get_path(file_id) || ' has no replica and no healthy tape copy'
+FROM files_without_replica
 WHERE get_locality(file_id) = 'lost' AND get_path(file_id) IS NOT NULL
 UNION ALL
-SELECT 'tape_totals', name, format('it records %s files, %s bytes and the end %s; its segments are %s, %s and %s', live_file_count,
-                                   live_bytes, end_position, file_count, byte_count, last_end)
+SELECT 'tape_totals', name,
+       format('it records %s files, %s bytes and the end %s; its segments are %s, %s and %s', live_file_count,
+              live_bytes, end_position, file_count, byte_count, last_end)
 FROM tapes LEFT JOIN (SELECT tape_id, count(*) file_count, sum(size) byte_count, max(position + length) last_end
                       FROM segments JOIN files USING (file_id) GROUP BY tape_id) totals USING (tape_id)
 WHERE live_file_count <> coalesce(file_count, 0) OR live_bytes <> coalesce(byte_count, 0) OR last_end > end_position
       OR (is_scratch AND file_count > 0)
 UNION ALL
-SELECT 'tape_totals', name, format('it records %s detached bytes; its detached segments have %s', detached_bytes, byte_count)
+SELECT 'tape_totals', name,
+       format('it records %s detached bytes; its detached segments have %s', detached_bytes, byte_count)
 FROM tapes LEFT JOIN (SELECT detached_tape_id tape_id, sum(size) byte_count FROM segments JOIN files USING (file_id)
                       WHERE is_damaged GROUP BY 1) totals USING (tape_id)
 WHERE detached_bytes <> coalesce(byte_count, 0)
@@ -60,7 +66,8 @@ WHERE CASE WHEN state = 'submitted' AND is_archived AND job.file_id IS NULL
            THEN get_path(waiting.file_id) IS NOT NULL END
 UNION ALL
 SELECT 'queue_totals', queue, format('the summaries count %s; the table has %s', summarized, actual)
-FROM (SELECT queue, actual, (SELECT coalesce(sum(job_count), 0) FROM queue_totals WHERE kind LIKE '%' || queue) summarized
+FROM (SELECT queue, actual,
+             (SELECT coalesce(sum(job_count), 0) FROM queue_totals WHERE kind LIKE '%' || queue) summarized
       FROM (VALUES ('recall', (SELECT count(*) FROM recall_jobs)), ('archive', (SELECT count(*) FROM archive_jobs)),
                    ('pin', (SELECT count(*) FROM stage_files WHERE pin_expires_at_s IS NOT NULL)),
                    ('unarchived', (SELECT count(*) FROM files WHERE NOT is_archived))) counts (queue, actual)) totals

@@ -2,8 +2,10 @@
 
 CREATE VIEW described_entries AS
 SELECT *, CASE WHEN is_directory
-               THEN jsonb_build_object('name', name, 'is_directory', true, 'created_at_s', created_at_s, 'is_protected', is_protected,
-                                       'storage_class', (SELECT name FROM storage_classes WHERE class_id = entries.class_id))
+               THEN jsonb_build_object('name', name, 'is_directory', true, 'created_at_s', created_at_s,
+                                       'is_protected', is_protected,
+                                       'storage_class',
+                                       (SELECT name FROM storage_classes WHERE class_id = entries.class_id))
                ELSE coalesce((SELECT jsonb_build_object('name', name, 'created_at_s', created_at_s, 'file_id', file_id,
                                                         'size', size, 'adler32', adler32, 'locality', locality)
                               FROM file_states WHERE has_key(file_id, entry_id)),
@@ -18,7 +20,8 @@ BEGIN
     'crc32c', (SELECT crc32c FROM files WHERE has_key(file_id, id)),
     'tape_copies', (
       SELECT jsonb_agg(jsonb_build_object('copy_number', copy_number, 'tape', tape_name, 'position', position,
-                                          'library', (SELECT name FROM libraries WHERE library_id = tape_copies.library_id),
+                                          'library', (SELECT name FROM libraries
+                                                      WHERE library_id = tape_copies.library_id),
                                           'is_healthy', is_healthy) ORDER BY copy_number)
       FROM tape_copies WHERE has_key(file_id, id)));
 END $$;

@@ -5,8 +5,10 @@ LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM FROM libraries WHERE library_id = library.library_id FOR UPDATE;
   INSERT INTO tapes (name, library_id, pool_id, capacity_bytes)
-  SELECT library.name || '-' || to_char(existing.count + number, 'FM9999000000'), library.library_id, pool, capacity_bytes
-  FROM (SELECT count(*) FROM tapes WHERE library_id = library.library_id) existing, generate_series(1, tape_count) number;
+  SELECT library.name || '-' || to_char(existing.count + number, 'FM9999000000'), library.library_id, pool,
+         capacity_bytes
+  FROM (SELECT count(*) FROM tapes WHERE library_id = library.library_id) existing,
+       generate_series(1, tape_count) number;
 END $$;
 
 CREATE FUNCTION register_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -28,7 +30,8 @@ BEGIN
   -- Since the node's registration the leader may have ordered mounts for the drives of its previous configuration.
   PERFORM remove_mounts(ARRAY(
     SELECT mount_id FROM mounts WHERE node_id = node
-    AND (SELECT name <> ALL (drive_names) OR library_id <> library.library_id FROM drives WHERE drive_id = mounts.drive_id)));
+    AND (SELECT name <> ALL (drive_names) OR library_id <> library.library_id FROM drives
+         WHERE drive_id = mounts.drive_id)));
   DELETE FROM drives WHERE node_id = node AND name <> ALL (drive_names);
   INSERT INTO drives (name, node_id, library_id) SELECT unnest(drive_names), node, library.library_id
   ON CONFLICT (name) DO UPDATE SET node_id = node, library_id = library.library_id;
@@ -38,7 +41,8 @@ END $$;
 
 CREATE FUNCTION store_drive_status(status jsonb) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE drives SET sequence_number = (status->>'sequence_number')::bigint, loaded_tape_id = (status->>'loaded_tape_id')::int,
+  UPDATE drives
+  SET sequence_number = (status->>'sequence_number')::bigint, loaded_tape_id = (status->>'loaded_tape_id')::int,
                     head_position = (status->>'head_position')::bigint, activity = status->>'activity',
                     is_faulty = (status->'is_faulty')::boolean
   WHERE drive_id = (status->>'drive_id')::int AND sequence_number < (status->>'sequence_number')::bigint;
@@ -58,7 +62,8 @@ BEGIN
     SELECT (SELECT jsonb_build_object(
               'mount_id', mount_id, 'drive_id', drive_id, 'kind', kind, 'tape_id', tape_id, 'tape_name', name,
               'capacity_bytes', capacity_bytes,
-              'should_stop', should_stop OR is_disabled OR (kind = 'write' AND (is_repacking OR intact_length IS NOT NULL))
+              'should_stop', should_stop OR is_disabled
+              OR (kind = 'write' AND (is_repacking OR intact_length IS NOT NULL))
                              OR (kind = 'write' AND is_retired)
                              OR NOT (SELECT is_up FROM drives WHERE drive_id = mounts.drive_id))
             FROM tapes WHERE has_key(tape_id, mounts.tape_id))
@@ -114,12 +119,14 @@ BEGIN
   FROM queue_summaries WHERE kind = 'recall' AND key = id AND min_file_bytes < max_file_bytes;
 END $$;
 
--- Ends the delay of the sweeps of salvageable tapes, because a pool without space detaches more; see detach_lost_segments.
+-- Ends the delay of the sweeps of salvageable tapes, because a pool without space detaches more; see
+-- detach_lost_segments.
 CREATE FUNCTION resume_salvage_sweeps() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE repack_cursors SET resume_at_uptime_s = 0
   WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM repack_cursors sweep
-                             WHERE tape_id > 0 AND (SELECT has_salvageable_data FROM tapes WHERE tape_id = sweep.tape_id)
+                             WHERE tape_id > 0
+                                   AND (SELECT has_salvageable_data FROM tapes WHERE tape_id = sweep.tape_id)
                              FOR UPDATE SKIP LOCKED));
 END $$;
 
@@ -134,7 +141,8 @@ BEGIN
   IF (request->'is_tail_erased')::boolean THEN PERFORM finish_suffix_repack(mount.tape_id); END IF;
   UPDATE tapes SET is_full = is_full OR ((request->'is_tape_full')::boolean AND NOT is_scratch),
                    tail_since_s = CASE WHEN NOT (request->'is_tail_erased')::boolean THEN tail_since_s END,
-                   oldest_delete_at_s = CASE WHEN NOT (request->'is_tail_erased')::boolean OR dead_bytes > 0 THEN oldest_delete_at_s END,
+                   oldest_delete_at_s = CASE WHEN NOT (request->'is_tail_erased')::boolean OR dead_bytes > 0
+                                             THEN oldest_delete_at_s END,
                    verified_at_s = CASE WHEN (request->'is_verified')::boolean THEN get_time() ELSE verified_at_s END,
                    verify_position = CASE WHEN (request->'is_verified')::boolean THEN 0
                                           ELSE greatest(verify_position, (request->'verify_position')::bigint) END,
@@ -161,7 +169,8 @@ DECLARE new_length bigint := request->>'intact_length';
 BEGIN
   -- An old disk can hold deleted files that no total counts, so the tape is due for an erase even if it is scratch.
   -- An intact prefix stays where it is, because its pool may have no other space for it.
-  UPDATE tapes SET intact_length = new_length, is_repacking = is_repacking OR is_scratch OR new_length = 0, is_full = true,
+  UPDATE tapes
+  SET intact_length = new_length, is_repacking = is_repacking OR is_scratch OR new_length = 0, is_full = true,
                    first_dead_position = 0, repack_position = 0, prefix_delete_at_s = NULL,
                    tail_since_s = coalesce(tail_since_s, get_time()),
                    oldest_delete_at_s = coalesce(oldest_delete_at_s, get_time()),
@@ -175,7 +184,8 @@ END $$;
 CREATE FUNCTION report_tape_tail(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE tapes SET tail_since_s = get_time()
-  WHERE tape_id = (request->>'tape_id')::int AND end_position < (request->>'end_of_data')::bigint AND tail_since_s IS NULL
+  WHERE tape_id = (request->>'tape_id')::int AND end_position < (request->>'end_of_data')::bigint
+        AND tail_since_s IS NULL
         AND generation = (request->>'generation')::bigint AND NOT (is_retired AND is_disabled)
         AND (SELECT true FROM mounts WHERE tape_id = tapes.tape_id AND kind = 'write') IS NULL;
   RETURN '{}';
@@ -185,10 +195,12 @@ CREATE FUNCTION list_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE 
 DECLARE
   library int := (SELECT library_id FROM libraries WHERE name = request->>'library');
   first_id int := coalesce((request->>'tape_id')::int, (request->>'after_tape_id')::int + 1, 0);
-  last_id int := coalesce((request->>'tape_id')::int, 2147483647);
+  max_id CONSTANT int := 2147483647;
+  last_id int := coalesce((request->>'tape_id')::int, max_id);
 BEGIN
   RETURN to_jsonb(ARRAY(SELECT described_tapes FROM described_tapes
-                        WHERE tape_id BETWEEN first_id AND last_id AND (request->>'library' = '' OR library_id = library)
+                        WHERE tape_id BETWEEN first_id AND last_id
+                              AND (request->>'library' = '' OR library_id = library)
                               AND (first_id = last_id OR NOT is_removed)
                         ORDER BY tape_id LIMIT (request->>'limit')::int));
 END $$;

@@ -36,8 +36,8 @@ END $$;
 CREATE FUNCTION delete_disputed_records() RETURNS void LANGUAGE plpgsql
 SET enable_seqscan = on SET enable_hashjoin = on AS $$
 BEGIN
-  DELETE FROM entry_links WHERE entry_id + 0 IN (SELECT entry_id FROM name_disputes);
-  DELETE FROM entries WHERE entry_id + 0 IN (SELECT entry_id FROM name_disputes);
+  DELETE FROM entry_links WHERE bypass_index(entry_id) IN (SELECT entry_id FROM name_disputes);
+  DELETE FROM entries WHERE bypass_index(entry_id) IN (SELECT entry_id FROM name_disputes);
 END $$;
 
 -- An index can lack a row, and the index entries of a lost row would conflict with its replacement.

@@ -1,9 +1,11 @@
 -- The operations of namespace_operations.h that create directories, move and delete (R9).
 
 CREATE FUNCTION queue_purge(file_ids bigint[], deleted_at_s float8) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE files_per_row CONSTANT int := 1000;
 BEGIN
   INSERT INTO purge_queue (deleted_at_s, file_ids)
-  SELECT deleted_at_s, file_ids[first_index : first_index + 999] FROM generate_series(1, cardinality(file_ids), 1000) first_index;
+  SELECT deleted_at_s, file_ids[first_index : first_index + files_per_row - 1]
+  FROM generate_series(1, cardinality(file_ids), files_per_row) first_index;
 END $$;
 
 CREATE FUNCTION log_delete(user_name text, operation text, paths text[], entry_ids bigint[]) RETURNS void
@@ -34,8 +36,9 @@ END $$;
 -- Returns the reason why `path` cannot be moved or deleted, or null.
 CREATE FUNCTION check_removal(path text, target resolution) RETURNS jsonb LANGUAGE sql STABLE
 RETURN CASE WHEN target.entry_id IS NULL THEN fail_not_found(path)
-            WHEN target.entry_id = 1 THEN make_error('invalid_argument', 'the root directory cannot be moved or deleted')
-            WHEN target.is_protected
+            WHEN target.entry_id = 1
+            THEN make_error('invalid_argument', 'the root directory cannot be moved or deleted')
+            WHEN target.inherits_protection
                  OR (NOT is_file_id(target.entry_id) AND contains_protected_directory(target.entry_id))
             THEN make_protected_error(path) END;
 
@@ -53,7 +56,7 @@ RETURN CASE WHEN target.is_below_file THEN make_error('not_a_directory', 'a pare
             WHEN target.entry_id IS NULL THEN NULL
             WHEN NOT is_file_id(target.entry_id) THEN make_error('is_a_directory', path || ' is a directory')
             WHEN NOT may_replace THEN make_error('already_exists', path || ' already exists')
-            WHEN target.is_protected THEN make_protected_error(path) END;
+            WHEN target.inherits_protection THEN make_protected_error(path) END;
 
 -- Precondition: `path` is locked. Gives `path` to the entry `id`, which has no name, and returns the refusal or
 -- {"has_replaced"}. A replaced name is updated in place, so that a concurrent delete of the path finds the new file.

@@ -37,7 +37,8 @@ END $$;
 -- Adds up objects of numbers, key by key.
 CREATE FUNCTION sum_counters(counter_sets jsonb[]) RETURNS jsonb LANGUAGE sql IMMUTABLE
 RETURN (SELECT jsonb_object_agg(key, total)
-        FROM (SELECT key, sum(value::numeric) total FROM unnest(counter_sets) counters, jsonb_each(counters) GROUP BY key) totals);
+        FROM (SELECT key, sum(value::numeric) total FROM unnest(counter_sets) counters, jsonb_each(counters)
+              GROUP BY key) totals);
 
 CREATE FUNCTION register_node(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -48,7 +49,8 @@ BEGIN
   SELECT * INTO previous FROM nodes WHERE name = request->>'name' FOR UPDATE;
   SELECT * INTO ended FROM incarnations WHERE incarnation = previous.incarnation FOR UPDATE;
   INSERT INTO incarnations (process_token, heartbeat_count, past_counters)
-  VALUES (request->>'process_token', coalesce(ended.heartbeat_count, 0) + 1, sum_counters(ARRAY[ended.past_counters, ended.report->'counters']))
+  VALUES (request->>'process_token', coalesce(ended.heartbeat_count, 0) + 1,
+          sum_counters(ARRAY[ended.past_counters, ended.report->'counters']))
   ON CONFLICT DO NOTHING RETURNING * INTO started;
   IF FOUND THEN
     PERFORM revoke_node_work(previous);

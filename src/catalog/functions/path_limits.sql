@@ -2,10 +2,6 @@
 -- directory_extents bounds the directories below each directory. Files are not recorded, so that an upload into an
 -- existing directory costs nothing, and rows are only appended, so that no writer waits for another.
 
-CREATE FUNCTION get_max_path_depth() RETURNS int LANGUAGE sql IMMUTABLE RETURN 64;
-CREATE FUNCTION get_max_path_bytes() RETURNS int LANGUAGE sql IMMUTABLE RETURN 4096;
-CREATE FUNCTION get_max_name_bytes() RETURNS int LANGUAGE sql IMMUTABLE RETURN 255;
-
 CREATE FUNCTION get_path_depth(path text) RETURNS int LANGUAGE sql IMMUTABLE RETURN regexp_count(path, '/');
 
 CREATE FUNCTION exceeds_path_limits(depth int, byte_count int) RETURNS boolean LANGUAGE sql IMMUTABLE

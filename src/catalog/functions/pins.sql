@@ -27,7 +27,7 @@ BEGIN
   RETURN (
     WITH pins AS MATERIALIZED (
       SELECT (SELECT node_id FROM located_replicas WHERE file_id = pinned.file_id AND is_available
-              ORDER BY replica_id + 0 LIMIT 1) node_id,
+              ORDER BY bypass_index(replica_id) LIMIT 1) node_id,
              count(*) file_count, sum((SELECT size FROM files WHERE file_id = pinned.file_id)) byte_count
       FROM (SELECT file_id FROM stage_files WHERE pin_expires_at_s IS NOT NULL UNION SELECT unnest(added_ids)) pinned
       WHERE pin_count <= max_summed_pin_count GROUP BY 1
@@ -90,10 +90,10 @@ DECLARE
   small_call_share CONSTANT numeric := 0.01;
   uncontended_share CONSTANT numeric := 0.5;
   limit_bytes bigint;
-  now_uptime_s float8;
+  service_time_s float8;
 BEGIN
   IF file_ids = '{}' THEN RETURN; END IF;
-  SELECT pin_limit_bytes, uptime_s INTO limit_bytes, now_uptime_s FROM scheduler_state;
+  SELECT pin_limit_bytes, uptime_s INTO limit_bytes, service_time_s FROM scheduler_state;
   -- Concurrent calls would each spend the same budget. Small calls need not wait while the limits are distant.
   IF (SELECT sum(size) FROM files WHERE file_id = ANY (file_ids)) > small_call_share * limit_bytes
      OR (SELECT sum(byte_count) FROM queue_totals WHERE kind = 'pin') > uncontended_share * limit_bytes THEN
@@ -101,7 +101,7 @@ BEGIN
   END IF;
   file_ids := select_pinnable_files(file_ids, owner, has_reserved_space);
   UPDATE stage_files
-  SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = now_uptime_s + pin_lifetime_s
+  SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = service_time_s + pin_lifetime_s
   WHERE file_id = ANY (file_ids) AND state = 'submitted' AND user_name = owner;
   UPDATE replicas SET is_eviction_requested = false WHERE file_id = ANY (file_ids) AND is_eviction_requested;
 END $$;

@@ -70,7 +70,7 @@ BEGIN
         LIMIT max_counted_file_count) counted),
       'segments', ARRAY(
         SELECT description FROM described_segments segment
-        WHERE file_id = ANY (file_ids) AND tape_id + 0 = id
+        WHERE file_id = ANY (file_ids) AND bypass_index(tape_id) = id
               AND (SELECT count(*) = 0 FROM replicas WHERE file_id = segment.file_id)
               AND (SELECT count(*) = 0 FROM recall_jobs WHERE file_id = segment.file_id)))
     FROM datasets, select_popularity(dataset_id)));

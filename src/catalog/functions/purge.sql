@@ -59,7 +59,7 @@ BEGIN
   ELSE
     -- With `+ 0` and without sorts, only the index by stage provides this order.
     SELECT purge_id INTO id FROM due_purges WHERE (directory_id IS NOT NULL) = is_directory
-    ORDER BY purge_id + 0 LIMIT 1 FOR UPDATE SKIP LOCKED;
+    ORDER BY bypass_index(purge_id) LIMIT 1 FOR UPDATE SKIP LOCKED;
   END IF;
   DELETE FROM purge_queue WHERE purge_id = id RETURNING * INTO task;
   RETURN task;

@@ -1,7 +1,8 @@
 -- The operations of tape_operations.h that read and verify mounts use.
 
 CREATE VIEW described_segments AS
-SELECT *, (SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'position', position, 'length', length,
+SELECT *, (SELECT jsonb_build_object('file_id', file_id, 'copy_number', copy_number, 'position', position,
+                                     'length', length,
                                      'size', size, 'adler32', adler32, 'is_damaged', is_damaged)
            FROM files WHERE file_id = segments.file_id) description
 FROM segments;
@@ -27,7 +28,8 @@ DECLARE
 BEGIN
   IF id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
   IF max_file_count IS NOT NULL THEN
-    PERFORM FROM recall_jobs WHERE tape_id = id AND request_file_count <= max_file_count AND user_name <> ALL (blocked_users) LIMIT 1;
+    PERFORM FROM recall_jobs
+    WHERE tape_id = id AND request_file_count <= max_file_count AND user_name <> ALL (blocked_users) LIMIT 1;
     IF NOT FOUND THEN max_file_count := NULL; END IF;
   END IF;
   RETURN to_jsonb(ARRAY(
@@ -35,7 +37,7 @@ BEGIN
                                                   THEN 'repack' ELSE 'recall' END,
                               'age_s', abs(get_time() - created_at_s), 'segment', (
              SELECT description FROM described_segments
-             WHERE file_id = job.file_id AND tape_id + 0 = id AND position + 0 = job.position))
+             WHERE file_id = job.file_id AND bypass_index(tape_id) = id AND bypass_index(position) = job.position))
     FROM recall_jobs job WHERE tape_id = id AND position >= start_position AND user_name <> ALL (blocked_users)
                                AND request_file_count <= coalesce(max_file_count, request_file_count)
     ORDER BY position LIMIT (request->>'limit')::int));
@@ -53,7 +55,8 @@ BEGIN
   IF mount.mount_id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
   SELECT * INTO file FROM files WHERE file_id = (request->>'file_id')::bigint FOR UPDATE;
   SELECT * INTO segment FROM segments
-  WHERE file_id = file.file_id AND tape_id + 0 = mount.tape_id AND position + 0 = (request->>'position')::bigint;
+  WHERE file_id = file.file_id AND bypass_index(tape_id) = mount.tape_id
+        AND bypass_index(position) = (request->>'position')::bigint;
   IF NOT FOUND THEN RETURN '{}'; END IF;
   SELECT * INTO tape FROM tapes WHERE tape_id = mount.tape_id FOR UPDATE;
   UPDATE tapes SET read_error_file_id = file.file_id, read_error_mount_id = mount.mount_id
@@ -77,8 +80,9 @@ BEGIN
   END IF;
   IF failure_count >= 6 THEN
     DELETE FROM recall_jobs WHERE file_id = file.file_id;
-    PERFORM fail_stage_files(ARRAY[file.file_id], format('the recall failed %s times and can be retried; last error: %s',
-                                                         failure_count, request->>'message'));
+    PERFORM fail_stage_files(ARRAY[file.file_id],
+                             format('the recall failed %s times and can be retried; last error: %s',
+                                    failure_count, request->>'message'));
   END IF;
   RETURN '{}';
 END $$;
@@ -91,21 +95,24 @@ DECLARE
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   file_ids := ARRAY(SELECT file_id FROM recall_jobs
-                    WHERE user_name = ANY (blocked_users) AND shared_users IS NOT NULL AND NOT shared_users <@ blocked_users
+                    WHERE user_name = ANY (blocked_users) AND shared_users IS NOT NULL
+                          AND NOT shared_users <@ blocked_users
                     LIMIT (request->>'limit')::int);
   PERFORM reconcile_files(file_ids);
   RETURN make_item_count(cardinality(file_ids));
 END $$;
 
-CREATE VIEW unloadable_tapes AS SELECT tape_id, failed_at_s FROM tapes WHERE failed_at_s IS NOT NULL AND failed_load_count >= 4;
+CREATE VIEW unloadable_tapes AS
+SELECT tape_id, failed_at_s FROM tapes WHERE failed_at_s IS NOT NULL AND failed_load_count >= 4;
 
 -- True if each healthy copy is on a disabled tape, or on an unloadable one that was tried after the job was queued.
 CREATE FUNCTION has_no_loadable_copy(job recall_jobs) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN NOT EXISTS (
-    SELECT FROM tape_copies WHERE file_id = job.file_id AND (is_healthy OR tape_id + 0 = job.tape_id)
+    SELECT FROM tape_copies WHERE file_id = job.file_id AND (is_healthy OR bypass_index(tape_id) = job.tape_id)
     AND NOT (SELECT is_disabled FROM tapes WHERE tape_id = tape_copies.tape_id)
-    AND (SELECT failed_at_s + 0 > job.created_at_s FROM unloadable_tapes WHERE tape_id = tape_copies.tape_id) IS NOT TRUE);
+    AND (SELECT bypass_index(failed_at_s) > job.created_at_s FROM unloadable_tapes
+         WHERE tape_id = tape_copies.tape_id) IS NOT TRUE);
 END $$;
 
 CREATE FUNCTION fail_unloadable_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -117,7 +124,8 @@ BEGIN
     WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM unloadable_tapes)) AND user_name <> '' AND has_no_loadable_copy(job)
     LIMIT (request->>'limit')::int));
   file_ids := ARRAY(SELECT file_id FROM recall_jobs job WHERE file_id = ANY (file_ids) AND has_no_loadable_copy(job));
-  PERFORM fail_stage_files(file_ids, 'the recall failed and can be retried: no tape with a copy of the file could be loaded');
+  PERFORM fail_stage_files(file_ids,
+                           'the recall failed and can be retried: no tape with a copy of the file could be loaded');
   PERFORM finish_pins(file_ids);
   RETURN make_item_count(cardinality(file_ids));
 END $$;

@@ -13,8 +13,9 @@ END $$;
 -- Precondition: the files are locked. Takes lost segments off their tape, so that their space can take their rewrites.
 -- If a segment's bytes are absent, its file must be on disk or have a healthy copy that can be read now. Otherwise the
 -- file must be on disk, and survive the loss of one node without the segment. A healthy copy suffices for that case too
--- once the pool has no space, because the rewrites that wait for it can fill the buffer's repack space. While the pool has
--- a scratch tape, the segments of a tape that is being emptied stay until they are replaced, as a last resort for reads.
+-- once the pool has no space, because the rewrites that wait for it can fill the buffer's repack space. While the pool
+-- has a scratch tape, the segments of a tape that is being emptied stay until they are replaced, as a last resort for
+-- reads.
 CREATE FUNCTION detach_lost_segments(tape tapes, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   needs_replica boolean;
@@ -26,14 +27,17 @@ BEGIN
     RETURN;
   END IF;
   needs_replica := tape.has_salvageable_data
-                   AND EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND NOT (is_full OR is_repacking OR is_disabled));
+                   AND EXISTS (SELECT FROM tapes
+                               WHERE pool_id = tape.pool_id AND NOT (is_full OR is_repacking OR is_disabled));
   WITH updated AS (
     UPDATE segments SET tape_id = NULL, detached_tape_id = tape_id, is_damaged = true
-    WHERE file_id = ANY (file_ids) AND tape_id + 0 = tape.tape_id AND position + length > tape.intact_length
+    WHERE file_id = ANY (file_ids) AND bypass_index(tape_id) = tape.tape_id AND position + length > tape.intact_length
           AND ((SELECT count(*) > 0 FROM located_replicas
-                WHERE file_id = segments.file_id AND is_available AND NOT (tape.has_salvageable_data AND needs_copy(file_id, node_id)))
+                WHERE file_id = segments.file_id AND is_available
+                      AND NOT (tape.has_salvageable_data AND needs_copy(file_id, node_id)))
                OR (NOT needs_replica AND (SELECT count(*) > 0 FROM tape_copies
-                                          WHERE file_id = segments.file_id AND is_healthy AND get_read_cost(tape_id) < 900)))
+                                          WHERE file_id = segments.file_id AND is_healthy
+                                                AND is_readable_cost(get_read_cost(tape_id)))))
     RETURNING file_id, position, (SELECT size FROM files WHERE file_id = segments.file_id))
   SELECT array_agg(file_id) file_ids, array_agg(tape.tape_id) tape_ids, array_agg(position) positions,
          array_agg(size) sizes, sum(size) byte_count
@@ -47,14 +51,15 @@ END $$;
 CREATE FUNCTION sweep_repacks(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit int := request->>'limit';
-  uptime_s float8 := get_uptime();
+  uptime_s float8 := get_service_time();
   sweep repack_cursors;
   tape tapes;
   is_emptying boolean;
   page record;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
-  SELECT * INTO sweep FROM repack_cursors WHERE resume_at_uptime_s <= uptime_s ORDER BY sweep_count, start_position LIMIT 1;
+  SELECT * INTO sweep FROM repack_cursors WHERE resume_at_uptime_s <= uptime_s
+  ORDER BY sweep_count, start_position LIMIT 1;
   IF NOT FOUND THEN RETURN make_item_count(0); END IF;
   SELECT * INTO tape FROM tapes WHERE has_key(tape_id, sweep.tape_id);
   is_emptying := tape.is_repacking AND NOT is_tape_disputed(tape.tape_id);

@@ -30,7 +30,8 @@ BEGIN
       SELECT source.tape_id, sum(source.length) byte_count
       FROM archive_jobs job, LATERAL (SELECT * FROM segments
                                       WHERE file_id = job.file_id AND copy_number = job.copy_number OFFSET 0) source
-      WHERE mount_id IS NOT NULL AND pool_id + 0 = pool AND is_repack AND is_repair_job(job.file_id, job.copy_number)
+      WHERE mount_id IS NOT NULL AND bypass_index(pool_id) = pool AND is_repack
+            AND is_repair_job(job.file_id, job.copy_number)
       GROUP BY 1
     ), spaces AS MATERIALIZED (
       SELECT tape_id, capacity_bytes, is_repacking, detached_bytes, dead_bytes,

@@ -32,11 +32,14 @@ BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   FOREACH node IN ARRAY ARRAY(SELECT node_id FROM nodes WHERE is_removed FOR SHARE) LOOP
     file_ids := lock_files(ARRAY(SELECT file_id FROM replicas WHERE node_id = node LIMIT row_limit));
-    DELETE FROM replicas WHERE file_id = ANY (file_ids) AND node_id + 0 = node;
+    DELETE FROM replicas WHERE file_id = ANY (file_ids) AND bypass_index(node_id) = node;
     PERFORM reconcile_files(file_ids);
-    DELETE FROM replica_notices WHERE ctid = ANY (ARRAY(SELECT ctid FROM replica_notices WHERE node_id = node LIMIT 10 * row_limit));
+    DELETE FROM replica_notices
+    WHERE ctid = ANY (ARRAY(SELECT ctid FROM replica_notices WHERE node_id = node LIMIT 10 * row_limit));
     GET DIAGNOSTICS notice_count = ROW_COUNT;
-    IF notice_count + cardinality(file_ids) > 0 THEN RETURN make_item_count(notice_count + cardinality(file_ids)); END IF;
+    IF notice_count + cardinality(file_ids) > 0 THEN
+      RETURN make_item_count(notice_count + cardinality(file_ids));
+    END IF;
   END LOOP;
   RETURN make_item_count(0);
 END $$;

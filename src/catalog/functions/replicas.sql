@@ -5,7 +5,8 @@ CREATE FUNCTION needs_copy(id bigint, node int) RETURNS boolean LANGUAGE plpgsql
 DECLARE own_domain text := (SELECT failure_domain FROM nodes WHERE node_id = node);
 BEGIN
   RETURN NOT EXISTS (SELECT FROM replicas WHERE file_id = id AND is_node_available(node_id)
-                                                AND (SELECT failure_domain <> own_domain FROM nodes WHERE node_id = replicas.node_id))
+                                                AND (SELECT failure_domain <> own_domain FROM nodes
+                                                     WHERE node_id = replicas.node_id))
          AND (SELECT NOT is_archived OR healthy_copy_count = 0 FROM file_states WHERE file_id = id);
 END $$;
 
@@ -60,7 +61,7 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(SELECT listed FROM unnest(candidates) listed
                WHERE (SELECT count(*) = 0 FROM replicas
-                      WHERE file_id = listed.file_id AND replica_id + 0 = listed.replica_id));
+                      WHERE file_id = listed.file_id AND bypass_index(replica_id) = listed.replica_id));
 END $$;
 
 -- Precondition: the files are locked. Explains the unrecorded replicas of existing files, which an old disk, a crash
@@ -126,7 +127,8 @@ BEGIN
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM abort_uploads(file_ids);
   PERFORM lock_files(file_ids);
-  DELETE FROM replicas WHERE file_id = ANY (file_ids) AND replica_id + 0 = ANY (replica_ids) AND node_id + 0 = node;
+  DELETE FROM replicas
+  WHERE file_id = ANY (file_ids) AND bypass_index(replica_id) = ANY (replica_ids) AND bypass_index(node_id) = node;
   PERFORM reconcile_files(file_ids);
   RETURN '{}';
 END $$;
@@ -159,23 +161,27 @@ BEGIN
   ), added AS (
     INSERT INTO replicas (file_id, replica_id, node_id, is_eviction_requested)
     SELECT DISTINCT ON (file_id, node) file_id, replica_id, node,
-           (SELECT NOT has_recall_job AND is_archived AND is_waiting IS NULL FROM file_states WHERE file_id = offers.file_id)
+           (SELECT NOT has_recall_job AND is_archived AND is_waiting IS NULL FROM file_states
+            WHERE file_id = offers.file_id)
            AND (SELECT bool_and(is_eviction_requested) IS NOT FALSE FROM replicas WHERE file_id = offers.file_id)
            AND NOT is_file_popular(file_id)
     FROM offers
-    WHERE is_valid AND is_live AND (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND node_id + 0 = node)
+    WHERE is_valid AND is_live
+          AND (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND bypass_index(node_id) = node)
     RETURNING replica_id
   ), notices AS (
     INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
     SELECT replica_id, file_id, node,
-           (SELECT count(*) = 0 FROM replicas WHERE file_id = offers.file_id AND replica_id + 0 = offers.replica_id)
+           (SELECT count(*) = 0 FROM replicas
+            WHERE file_id = offers.file_id AND bypass_index(replica_id) = offers.replica_id)
     FROM offers WHERE is_valid AND replica_id NOT IN (TABLE added)
   )
   SELECT array_agg(file_id) FILTER (WHERE is_valid AND is_live) live_ids,
          array_agg(file_id) FILTER (WHERE is_valid AND NOT is_live) deleted_ids,
          array_agg(CASE WHEN is_valid THEN '{}' WHEN node IS NULL THEN make_fenced_error('incarnation')
                         ELSE make_error('digest_mismatch', format(
-           'replica %s does not match the size and Adler-32 of file %s', replica_id, file_id)) END ORDER BY ordinality) responses
+           'replica %s does not match the size and Adler-32 of file %s', replica_id, file_id)) END
+                   ORDER BY ordinality) responses
   INTO result FROM offers;
   IF result.deleted_ids IS NOT NULL THEN DELETE FROM recall_jobs WHERE file_id = ANY (result.deleted_ids); END IF;
   PERFORM reconcile_locked_files(result.live_ids, true);
@@ -197,8 +203,9 @@ BEGIN
   WITH evicted AS (
     DELETE FROM replicas
     WHERE ctid = ANY (ARRAY(
-      SELECT (SELECT ctid FROM replicas WHERE has_key(file_id, listed.file_id) AND replica_id + 0 = listed.replica_id
-                                              AND node_id + 0 = listed.node_id LIMIT 1)
+      SELECT (SELECT ctid FROM replicas
+              WHERE has_key(file_id, listed.file_id) AND bypass_index(replica_id) = listed.replica_id
+                    AND bypass_index(node_id) = listed.node_id LIMIT 1)
       FROM unnest(candidates) listed, select_replica_state(file_id, replica_id)
       WHERE state IN ('cached', 'spare', 'eviction_requested', 'repack_queued')))
     RETURNING replica_id
@@ -207,21 +214,28 @@ BEGIN
     SELECT replica_id, file_id, node_id, replica_id IN (TABLE evicted) FROM unnest(candidates)
     WHERE replica_id <> ALL (ordered_ids))
   SELECT ordered_ids || ARRAY(TABLE evicted) INTO ordered_ids;
-  -- A repack, or a request that waited for pin budget, may now need a recall. Its publish queues the archive jobs again.
+  -- A repack, or a request that waited for pin budget, may now need a recall. Its publish queues the archive jobs
+  -- again.
   repack_ids := ARRAY(SELECT file_id FROM archive_jobs WHERE file_id = ANY (file_ids)
-                      AND (SELECT is_archived AND is_on_disk IS NOT TRUE FROM file_states WHERE file_id = archive_jobs.file_id));
-  IF repack_ids <> '{}' THEN DELETE FROM archive_jobs WHERE file_id = ANY (repack_ids) AND mount_id + 0 IS NULL; END IF;
-  PERFORM reconcile_locked_files(repack_ids || ARRAY(SELECT file_id FROM stage_files WHERE file_id = ANY (file_ids) AND state = 'submitted'));
+                      AND (SELECT is_archived AND is_on_disk IS NOT TRUE FROM file_states
+                           WHERE file_id = archive_jobs.file_id));
+  IF repack_ids <> '{}' THEN
+    DELETE FROM archive_jobs WHERE file_id = ANY (repack_ids) AND bypass_index(mount_id) IS NULL;
+  END IF;
+  PERFORM reconcile_locked_files(repack_ids || ARRAY(SELECT file_id FROM stage_files
+                                                     WHERE file_id = ANY (file_ids) AND state = 'submitted'));
   -- A spare replica elsewhere may now be the only one.
   INSERT INTO replica_notices (replica_id, file_id, node_id)
   SELECT other.* FROM unnest(candidates) listed, LATERAL (
     SELECT replica_id, file_id, node_id FROM replicas
-    WHERE file_id = listed.file_id AND node_id <> listed.node_id AND replica_id + 0 > listed.replica_id OFFSET 0) other;
+    WHERE file_id = listed.file_id AND node_id <> listed.node_id
+          AND bypass_index(replica_id) > listed.replica_id OFFSET 0) other;
   RETURN ARRAY(
     SELECT CASE WHEN node IS NULL THEN make_fenced_error('incarnation')
                 ELSE get_replica_states(request, ordered_ids) END
     FROM ROWS FROM (jsonb_array_elements(requests), unnest(node_ids)) calls (request, node));
 END $$;
+
 
 CREATE FUNCTION request_replica_eviction(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE

@@ -21,15 +21,15 @@ BEGIN
 END $$;
 
 -- Removes both records of up to row_limit outcomes whose is_client_key equals has_client_key, and that were stored
--- before cutoff_uptime_s. Returns their count.
-CREATE FUNCTION expire_outcomes(has_client_key boolean, cutoff_uptime_s float8, row_limit int) RETURNS int
+-- before cutoff_service_time_s. Returns their count.
+CREATE FUNCTION expire_outcomes(has_client_key boolean, cutoff_service_time_s float8, row_limit int) RETURNS int
 LANGUAGE plpgsql AS $$
 DECLARE
   keys uuid[] := ARRAY(
     SELECT request_key
     FROM (SELECT request_key FROM request_outcomes
-          WHERE has_key(is_client_key, has_client_key) AND uptime_s < cutoff_uptime_s
-                AND coalesce(uptime_s < cutoff_uptime_s, false)  -- Checks the row itself, as has_key does.
+          WHERE has_key(is_client_key, has_client_key) AND uptime_s < cutoff_service_time_s
+                AND coalesce(uptime_s < cutoff_service_time_s, false)  -- Checks the row itself, as has_key does.
           LIMIT row_limit) expired
     ORDER BY 1);
   expired_count int;

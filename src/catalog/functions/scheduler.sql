@@ -8,7 +8,8 @@ DECLARE
 BEGIN
   WITH deltas AS (DELETE FROM queue_deltas WHERE kind > '' RETURNING *), folded AS (
     INSERT INTO queue_summaries AS old
-    SELECT kind, key, user_name, sum(job_count), sum(byte_count), min(oldest_at_s), max(max_file_bytes), min(min_position),
+    SELECT kind, key, user_name, sum(job_count), sum(byte_count), min(oldest_at_s), max(max_file_bytes),
+           min(min_position),
            max(max_position), min(min_request_file_count), min(min_file_bytes)
     FROM deltas GROUP BY kind, key, user_name
     ON CONFLICT (kind, key, user_name) DO UPDATE
@@ -27,7 +28,8 @@ BEGIN
       DELETE FROM queue_summaries WHERE kind = summary.kind AND key = summary.key AND user_name = summary.user_name;
     ELSIF summary.min_file_bytes < 0 THEN
       UPDATE queue_summaries SET min_file_bytes = (SELECT coalesce(min(size), 0) FROM recall_jobs job
-                                                   WHERE tape_id = summary.key::int AND job.user_name || '' = summary.user_name)
+                                                   WHERE tape_id = summary.key::int
+                                                         AND job.user_name || '' = summary.user_name)
       WHERE kind = summary.kind AND key = summary.key AND user_name = summary.user_name RETURNING * INTO summary;
       changed[summary_index] := summary;
     END IF;
@@ -78,9 +80,11 @@ BEGIN
   RETURN json_build_object(
     'tick', new_tick, 'is_snapshot', is_snapshot, 'now_s', get_time(), 'purge_lag_s', purge_lag_s,
     'queues', ARRAY(SELECT queue FROM (
-      SELECT kind, key, user_name "user", job_count, byte_count, max_file_bytes, min_position, max_position, min_request_file_count,
+      SELECT kind, key, user_name "user", job_count, byte_count, max_file_bytes, min_position, max_position,
+             min_request_file_count,
              min_file_bytes,
-             CASE WHEN kind IN ('archive', 'repack_archive') THEN coalesce(get_oldest_archive_time(key::int, kind = 'repack_archive'), get_time())
+             CASE WHEN kind IN ('archive', 'repack_archive')
+                  THEN coalesce(get_oldest_archive_time(key::int, kind = 'repack_archive'), get_time())
                   ELSE oldest_at_s END oldest_at_s
       FROM unnest(summaries)) queue),
     'tapes', ARRAY(SELECT described_tapes FROM described_tapes WHERE tape_id = ANY (tape_ids)),
@@ -103,15 +107,18 @@ DECLARE
   drive drives;
   tape tapes;
 BEGIN
-  PERFORM FROM nodes WHERE node_id = (SELECT node_id FROM drives WHERE drive_id = (decision->>'drive_id')::int) AND is_alive
+  PERFORM FROM nodes
+  WHERE node_id = (SELECT node_id FROM drives WHERE drive_id = (decision->>'drive_id')::int) AND is_alive
   FOR SHARE SKIP LOCKED;
   IF NOT FOUND THEN RETURN; END IF;
   SELECT * INTO drive FROM drives WHERE drive_id = (decision->>'drive_id')::int AND (is_up OR mount_kind = 'unload');
   SELECT * INTO tape FROM tapes WHERE tape_id = (decision->>'tape_id')::int AND library_id = drive.library_id
   FOR UPDATE SKIP LOCKED;
-  IF NOT FOUND OR (tape.is_disabled AND mount_kind <> 'unload') OR (mount_kind = 'write' AND (tape.is_full OR tape.is_repacking))
+  IF NOT FOUND OR (tape.is_disabled AND mount_kind <> 'unload')
+     OR (mount_kind = 'write' AND (tape.is_full OR tape.is_repacking))
      OR (mount_kind IN ('write', 'erase') AND is_tape_disputed(tape.tape_id))
-     OR EXISTS (SELECT FROM mounts WHERE drive_id = drive.drive_id) OR EXISTS (SELECT FROM mounts WHERE tape_id = tape.tape_id) THEN
+     OR EXISTS (SELECT FROM mounts WHERE drive_id = drive.drive_id)
+     OR EXISTS (SELECT FROM mounts WHERE tape_id = tape.tape_id) THEN
     RETURN;
   END IF;
   INSERT INTO mounts (drive_id, tape_id, node_id, kind, is_repack, created_at_s)
@@ -122,13 +129,15 @@ END $$;
 CREATE FUNCTION reroute_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   id int := request->>'tape_id';
+  max_job_count CONSTANT int := 2000;
   file_ids bigint[] := ARRAY(SELECT file_id FROM recall_jobs job
                              WHERE tape_id = id AND (SELECT count(*) FROM segments WHERE file_id = job.file_id) > 1
-                             ORDER BY position LIMIT 2000);
+                             ORDER BY position LIMIT max_job_count);
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   file_ids := ARRAY(SELECT file_id FROM files WHERE file_id = ANY (file_ids) FOR UPDATE SKIP LOCKED);
-  PERFORM queue_recalls(ARRAY(SELECT file_id FROM recall_jobs WHERE file_id = ANY (file_ids) AND tape_id + 0 = id), true);
+  PERFORM queue_recalls(ARRAY(SELECT file_id FROM recall_jobs
+                              WHERE file_id = ANY (file_ids) AND bypass_index(tape_id) = id), true);
   RETURN '{}';
 END $$;
 

@@ -14,8 +14,10 @@ DECLARE
   id uuid := get_request_id(request);
   owner text := (SELECT user_name FROM stage_requests WHERE request_id = id);
 BEGIN
-  RETURN CASE WHEN owner IS NULL THEN make_error('not_found', format('stage request %s does not exist', request->>'request_id'))
-              WHEN request->>'user' NOT IN ('', owner) THEN make_error('permission_denied', 'the stage request belongs to another user') END;
+  RETURN CASE WHEN owner IS NULL
+              THEN make_error('not_found', format('stage request %s does not exist', request->>'request_id'))
+              WHEN request->>'user' NOT IN ('', owner)
+              THEN make_error('permission_denied', 'the stage request belongs to another user') END;
 END $$;
 
 -- Precondition: as below. Adds the new request to the jobs that other requests already have, by the rule of
@@ -55,12 +57,14 @@ BEGIN
   IF busy_ids <> '{}' THEN busy_ids := join_recall_jobs(busy_ids, owner, file_count); END IF;
   IF busy_ids <> '{}' THEN PERFORM pin_within_budget(busy_ids, owner); END IF;
   FOR tape IN SELECT tape_id, intact_length FROM tapes
-              WHERE tape_id = ANY (ARRAY(SELECT DISTINCT tape_id FROM segments WHERE file_id = ANY (tape_only_ids))) LOOP
+              WHERE tape_id = ANY (ARRAY(SELECT DISTINCT tape_id FROM segments
+                                         WHERE file_id = ANY (tape_only_ids))) LOOP
     read_costs[tape.tape_id] := get_read_cost(tape.tape_id);
     intact_lengths[tape.tape_id] := tape.intact_length;
   END LOOP;
   INSERT INTO recall_jobs (file_id, tape_id, position, size, created_at_s, user_name, request_file_count)
-  SELECT file_id, tape_id, position, (SELECT size FROM files WHERE file_id = chosen.file_id), get_time(), owner, file_count
+  SELECT file_id, tape_id, position, (SELECT size FROM files WHERE file_id = chosen.file_id), get_time(), owner,
+         file_count
   FROM (SELECT DISTINCT ON (file_id) file_id, tape_id, position FROM segments WHERE file_id = ANY (tape_only_ids)
         ORDER BY file_id, coalesce(position + length > intact_lengths[tape_id], false), read_costs[tape_id],
                  hashint4(tape_id)) chosen;
@@ -93,12 +97,16 @@ BEGIN
                          WHEN size IS NULL THEN 'the file does not exist'
                          WHEN size = 0 THEN 'the file is empty and has no tape copy' END) error
     FROM (SELECT *, (SELECT size FROM files WHERE file_id = entry_id)
-          FROM ROWS FROM (jsonb_array_elements(request->'files'), unnest(entry_ids)) listed (target, entry_id) OFFSET 0) sized
+          FROM ROWS FROM (jsonb_array_elements(request->'files'), unnest(entry_ids)) listed (target,
+                                                                                             entry_id) OFFSET 0) sized
   ), added AS (
-    INSERT INTO stage_files (request_id, path_key, path, other_spellings, user_name, file_id, size, pin_lifetime_s, state, finished_at_s, error)
+    INSERT INTO stage_files (request_id, path_key, path, other_spellings, user_name, file_id, size, pin_lifetime_s,
+                             state, finished_at_s, error)
     SELECT id, md5(target->>'path')::uuid, coalesce(nullif(target->>'requested_path', ''), target->>'path'),
-           nullif(target->'other_spellings', 'null'), account, CASE WHEN error IS NULL THEN entry_id END, size, (target->'pin_lifetime_s')::float8,
-           CASE WHEN error IS NULL THEN 'submitted' ELSE 'failed' END, CASE WHEN error IS NOT NULL THEN get_time() END, error
+           nullif(target->'other_spellings', 'null'), account, CASE WHEN error IS NULL THEN entry_id END, size,
+           (target->'pin_lifetime_s')::float8,
+           CASE WHEN error IS NULL THEN 'submitted' ELSE 'failed' END, CASE WHEN error IS NOT NULL
+                                                                            THEN get_time() END, error
     FROM targets ON CONFLICT DO NOTHING RETURNING file_id
   )
   SELECT array_agg(file_id) INTO waiting_ids FROM added WHERE file_id IS NOT NULL;
@@ -110,7 +118,8 @@ END $$;
 -- Cancels the waiting ones among the request's files and drops the pins of the others.
 CREATE FUNCTION finish_stage_files(id uuid, path_keys uuid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  file_ids bigint[] := lock_files(ARRAY(SELECT file_id FROM stage_files WHERE request_id = id AND path_key = ANY (path_keys)));
+  file_ids bigint[] := lock_files(ARRAY(SELECT file_id FROM stage_files
+                                        WHERE request_id = id AND path_key = ANY (path_keys)));
 BEGIN
   UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL, finished_at_s = coalesce(finished_at_s, get_time()),
                          state = CASE state WHEN 'submitted' THEN 'cancelled' ELSE state END
@@ -129,7 +138,8 @@ CREATE FUNCTION cancel_stage_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql
 DECLARE
   id uuid := get_request_id(request);
   refusal jsonb := coalesce(check_stage_request(request), (
-    SELECT make_error('invalid_argument', path || ' is not in the stage request') FROM jsonb_array_elements_text(request->'paths') listed (path)
+    SELECT make_error('invalid_argument', path || ' is not in the stage request')
+    FROM jsonb_array_elements_text(request->'paths') listed (path)
     WHERE (SELECT true FROM stage_files WHERE request_id = id AND path_key = md5(listed.path)::uuid) IS NULL LIMIT 1));
 BEGIN
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
@@ -139,7 +149,8 @@ END $$;
 
 CREATE FUNCTION delete_stage_request(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN coalesce(check_stage_request(request), make_item_count(remove_stage_files(get_request_id(request), (request->>'limit')::int)));
+  RETURN coalesce(check_stage_request(request),
+                  make_item_count(remove_stage_files(get_request_id(request), (request->>'limit')::int)));
 END $$;
 
 -- Returns the number of files removed, and removes the request if that is under row_limit.
@@ -172,7 +183,8 @@ BEGIN
         AND request->>'user' IN ('', (SELECT user_name FROM stage_requests WHERE request_id = stage_files.request_id));
   UPDATE replicas SET is_eviction_requested = true
   WHERE file_id = ANY (file_ids) AND NOT (SELECT is_pinned FROM file_states WHERE file_id = replicas.file_id)
-        AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested', 'repack_queued');
+        AND (SELECT state FROM select_replica_state(file_id, replica_id)) IN ('cached', 'spare', 'eviction_requested',
+                                                                              'repack_queued');
   GET DIAGNOSTICS eviction_count = ROW_COUNT;
   PERFORM finish_pins(file_ids);
   RETURN make_item_count(eviction_count);

@@ -28,6 +28,7 @@ DECLARE
   disagreeing_ids int[] := ARRAY(SELECT tape_id FROM tapes
                                  WHERE tape_id = ANY (tape_ids) AND NOT agrees_with_segments(tapes));
 BEGIN
-  DELETE FROM disputed_tapes WHERE source = '' AND tape_id + 0 = ANY (tape_ids) AND tape_id <> ALL (disagreeing_ids);
+  DELETE FROM disputed_tapes
+  WHERE source = '' AND bypass_index(tape_id) = ANY (tape_ids) AND tape_id <> ALL (disagreeing_ids);
   INSERT INTO disputed_tapes SELECT unnest(disagreeing_ids), 0, '' ON CONFLICT DO NOTHING;
 END $$;

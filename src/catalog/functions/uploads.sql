@@ -36,7 +36,7 @@ CREATE FUNCTION begin_upload_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpg
 DECLARE
   gateway_ids int[] := lock_incarnations(requests);
   batch record := lock_upload_requests(requests);
-  uptime_s float8 := get_uptime();
+  uptime_s float8 := get_service_time();
   responses jsonb[];
   admitted_ids bigint[];
 BEGIN
@@ -94,7 +94,7 @@ END $$;
 -- request that it has linked, and null for the others.
 CREATE FUNCTION link_new_names(parsed upload_request[], open_ids bigint[]) RETURNS int[] LANGUAGE plpgsql AS $$
 DECLARE
-  uptime_s float8 := get_uptime();
+  uptime_s float8 := get_service_time();
   links record;
   class_ids int[] := array_fill(NULL::int, ARRAY[cardinality(parsed)]);
 BEGIN
@@ -208,18 +208,18 @@ BEGIN
   IF ids.pending IS NULL THEN RETURN; END IF;
   PERFORM FROM uploads WHERE file_id = ANY (ids.pending) ORDER BY file_id FOR UPDATE;
   DELETE FROM uploads WHERE has_any_key(file_id, ids.committed);
-  WITH aborted AS (UPDATE uploads SET is_aborted = true, uptime_s = get_uptime()
+  WITH aborted AS (UPDATE uploads SET is_aborted = true, uptime_s = get_service_time()
                    WHERE has_any_key(file_id, ids.pending) AND NOT is_aborted RETURNING *)
   INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
   SELECT unnest(replica_ids), file_id, unnest(node_ids), true FROM aborted;
 END $$;
 
--- Replaces the rows of the uploads that were aborted before cutoff_uptime_s with tombstones. A row without replicas
--- comes from abort_upload alone, which can follow a commit.
-CREATE FUNCTION expire_aborted_uploads(cutoff_uptime_s float8) RETURNS void LANGUAGE plpgsql AS $$
+-- Replaces the rows of the uploads that were aborted before cutoff_service_time_s with tombstones. A row without
+-- replicas comes from abort_upload alone, which can follow a commit.
+CREATE FUNCTION expire_aborted_uploads(cutoff_service_time_s float8) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE file_ids bigint[];
 BEGIN
-  WITH expired AS (DELETE FROM uploads WHERE is_aborted AND uptime_s < cutoff_uptime_s RETURNING *)
+  WITH expired AS (DELETE FROM uploads WHERE is_aborted AND uptime_s < cutoff_service_time_s RETURNING *)
   SELECT array_agg(file_id) INTO file_ids FROM expired WHERE replica_ids <> '{}';
   IF file_ids IS NOT NULL THEN PERFORM add_tombstones(file_ids); END IF;
 END $$;
@@ -227,7 +227,8 @@ END $$;
 CREATE FUNCTION abort_upload(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
   -- If the registration is still on its way, this row makes it fail.
-  INSERT INTO uploads VALUES ((request->>'file_id')::bigint, '{}', '{}', true, get_uptime()) ON CONFLICT DO NOTHING;
+  INSERT INTO uploads VALUES ((request->>'file_id')::bigint, '{}', '{}', true, get_service_time())
+  ON CONFLICT DO NOTHING;
   PERFORM abort_uploads(ARRAY[(request->>'file_id')::bigint]);
   RETURN '{}';
 END $$;
