@@ -119,12 +119,13 @@ Status Postgresql::initialize_data_directory() {
   FTA_TRY(run_child({get_program("initdb"), "--no-sync", "--data-checksums", "--encoding=UTF8", "--locale=C",
                      "--username=postgres", "--auth=reject", staging_path}));
   const auth::Secrets& secrets = members_.get_secrets();
-  // Frozen roles do not depend on pg_xact, so the verifier can still connect after damage to it.
-  FTA_TRY(run_child({get_program("postgres"), "--single", "-F", "-D", staging_path, "-c", "exit_on_error=on", "-c",
-                     "log_min_error_statement=panic", "postgres"},
-                    fmt::format("ALTER ROLE postgres PASSWORD '{}'\nCREATE ROLE fta LOGIN PASSWORD '{}'\n"
-                                "CREATE DATABASE fta OWNER fta STRATEGY file_copy\nVACUUM FREEZE pg_authid\n",
-                                secrets.superuser_password, secrets.catalog_password)));
+  // Frozen rows do not depend on pg_xact, so the verifier can still connect after damage to it.
+  FTA_TRY(
+      run_child({get_program("postgres"), "--single", "-F", "-D", staging_path, "-c", "exit_on_error=on", "-c",
+                 "log_min_error_statement=panic", "postgres"},
+                fmt::format("ALTER ROLE postgres PASSWORD '{}'\nCREATE ROLE fta LOGIN PASSWORD '{}'\n"
+                            "CREATE DATABASE fta OWNER fta STRATEGY file_copy\nVACUUM FREEZE pg_authid, pg_database\n",
+                            secrets.superuser_password, secrets.catalog_password)));
   FTA_TRY(run_child({get_program("initdb"), "--sync-only", staging_path}));
   FTA_TRY(rename_file(staging_path, directory_.get_path(kDataDirectory)));
   return end_change();
