@@ -55,7 +55,6 @@ FROM (SELECT *, coalesce((SELECT class_id FROM class_migrations WHERE has_key(mi
 
 -- The copies that a migrating file lacks, for its own class or its final one.
 CREATE FUNCTION list_missing_copies(id bigint) RETURNS int[] LANGUAGE plpgsql STABLE AS $$
-DECLARE page_row_count CONSTANT int := 1000;
 BEGIN
   RETURN ARRAY(SELECT copy_number
                FROM migrating_files, unnest(copy_pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
@@ -63,9 +62,12 @@ BEGIN
                      AND copy_number <> ALL (current_copy_numbers));
 END $$;
 
+-- An estimate of the bytes that a segment adds to its file.
+CREATE FUNCTION get_framing_bytes() RETURNS int LANGUAGE sql IMMUTABLE RETURN 1000;
+
 -- An estimate of the tape space of files, with their framing.
 CREATE FUNCTION estimate_tape_bytes(byte_count numeric, file_count numeric) RETURNS bigint LANGUAGE sql IMMUTABLE
-RETURN 1.001 * byte_count + page_row_count * file_count;
+RETURN 1.001 * byte_count + get_framing_bytes() * file_count;
 
 -- The space that pending files will take in a pool.
 CREATE FUNCTION get_migration_bytes(pool int) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
