@@ -5,7 +5,7 @@
 #include "auth/signing_keys.h"
 #include "auth/token_authority.h"
 #include "catalog/revocation_operations.h"
-#include "cli/command_set.h"
+#include "cli/admin_calls.h"
 #include "common/clock.h"
 #include "launcher/credentials.h"
 
@@ -68,12 +68,6 @@ Status revoke_tokens(const catalog::RevokeTokens& operation, const Session& sess
   return {};
 }
 
-Status remove_revocation(const catalog::RemoveRevocation& operation, const Session& session) {
-  const catalog::ItemCount count = FTA_TRY(session.client.call_admin(operation));
-  session.print_outcome(to_json(count), format_count(count.item_count, "revocation") + " removed");
-  return {};
-}
-
 void add_revocation_commands(CLI::App& token, CommandSet& commands) {
   auto& revocation = commands.make_options<catalog::RevokeTokens>();
   CLI::App& revoke = commands.add_command(token, "revoke", "Make every node refuse a token, or a user's tokens",
@@ -82,12 +76,14 @@ void add_revocation_commands(CLI::App& token, CommandSet& commands) {
   revoke.add_flag("--block", revocation.is_blocked, "Also refuse the user's future tokens")->needs("--subject");
 
   auto& removal = commands.make_options<catalog::RemoveRevocation>();
-  add_token_selection(commands.add_command(token, "unrevoke", "Undo a revocation; its tokens are valid again",
-                                           std::bind_front(remove_revocation, std::cref(removal))),
-                      removal);
-  commands.add_command(token, "revocations", "List the revocations", [](const Session& session) {
-    return session.print_rows(session.client.call_admin(catalog::ListRevocations{}));
-  });
+  const auto format_removal = [](catalog::ItemCount count) {
+    return format_count(count.item_count, "revocation") + " removed";
+  };
+  CLI::App& unrevoke =
+      add_call(commands, token, "unrevoke", "Undo a revocation; its tokens are valid again", removal, format_removal);
+  add_token_selection(unrevoke, removal);
+  add_listing(commands, token, "revocations", "List the revocations",
+              commands.make_options<catalog::ListRevocations>());
 }
 
 Status list_keys(const CommandSet& commands) {

@@ -14,8 +14,9 @@ CREATE FUNCTION has_any_key(key_column anyelement, keys anyarray) RETURNS boolea
          AND coalesce(keys[width_bucket(key_column, keys)] = key_column OR key_column = ANY (keys), false)
 $$;
 
--- A planner hint that returns `value`. It is inlined as an expression that no index can serve, so the query uses the
--- index of its other condition. Plans are cached while tables are empty and all indexes look alike: without the hint,
+-- A planner hint that returns `value`. It is inlined as `value + 0`, which no index on the plain column can serve. The
+-- query then uses the index of its other condition, or an index that a migration has built on that expression.
+-- Plans are cached while tables are empty and all indexes look alike: without the hint,
 -- `file_id = id AND node_id = node` could read all of a node's replicas to find one.
 CREATE FUNCTION bypass_index(value anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS $$
   SELECT value + 0

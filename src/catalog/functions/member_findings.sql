@@ -1,4 +1,4 @@
--- Called by the primary's supervisor, outside execute_batch; see catalog_member/findings_publisher.h. `request` is a
+-- Called by the primary's supervisor, outside execute_batch; see catalog_member/findings_publisher.h. `request` is
 -- that of set_disputes with the further member `alarms`, which maps member names to messages and replaces all earlier
 -- ones.
 CREATE FUNCTION set_member_findings(request jsonb) RETURNS jsonb LANGUAGE plpgsql SET search_path = fta, public AS $$

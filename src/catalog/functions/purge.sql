@@ -57,7 +57,7 @@ BEGIN
   IF is_directory IS NULL THEN
     SELECT purge_id INTO id FROM due_purges ORDER BY purge_id LIMIT 1 FOR UPDATE SKIP LOCKED;
   ELSE
-    -- With `+ 0` and without sorts, only the index by stage provides this order.
+    -- With bypass_index and without sorts, only the index by stage provides this order.
     SELECT purge_id INTO id FROM due_purges WHERE (directory_id IS NOT NULL) = is_directory
     ORDER BY bypass_index(purge_id) LIMIT 1 FOR UPDATE SKIP LOCKED;
   END IF;
