@@ -11,17 +11,11 @@ FROM drives, LATERAL (SELECT * FROM nodes WHERE node_id = drives.node_id OFFSET 
 CREATE FUNCTION is_erased(tape tapes) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN (tape).is_scratch AND (tape).dead_bytes + (tape).detached_bytes = 0 AND (tape).tail_since_s IS NULL;
 
-CREATE FUNCTION get_retirement_state(tape tapes) RETURNS text LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  PERFORM FROM mounts WHERE tape_id = tape.tape_id AND kind = 'write';
-  RETURN CASE WHEN is_erased(tape) AND NOT FOUND THEN 'retired' ELSE 'retiring' END;
-END $$;
-
 CREATE VIEW tape_states AS
-SELECT tapes.*, CASE WHEN is_retired THEN get_retirement_state(tapes)
-                     WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL THEN 'lost' WHEN is_repacking
-                                                                                                 THEN 'repacking'
-                     WHEN is_scratch THEN 'scratch' WHEN is_full THEN 'full' ELSE 'filling' END state
+SELECT tapes.*, CASE WHEN is_retirement_complete THEN 'retired' WHEN is_retired THEN 'retiring'
+                     WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL THEN 'lost'
+                     WHEN is_repacking THEN 'repacking' WHEN is_scratch THEN 'scratch' WHEN is_full THEN 'full'
+                     ELSE 'filling' END state
 FROM tapes WHERE NOT is_removed;
 
 -- Unlike greatest(), it keeps null.

@@ -1,5 +1,6 @@
 -- Retires tapes, and creates, lists and removes media. See media_operations.h. A retired tape is permanently full, so
--- nothing writes to it. Once it is empty it is reclaimed and erased like any other.
+-- nothing writes to it. Once it is empty it is reclaimed and erased like any other, which completes its retirement. If
+-- its cartridge later loses the label or regains old data, it is erased again, and stays listed as retired.
 
 -- The space that the pool's running repacks, repairs and migrations will take.
 CREATE FUNCTION get_committed_bytes(pool int) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
@@ -49,7 +50,8 @@ BEGIN
 END $$;
 
 -- Repacks the retired ones among the tapes. One that was scratch with a write mount, or disputed, starts only later.
--- Writes off the dead bytes of an empty one that is disabled, because no drive can erase it.
+-- Writes off the dead bytes of an empty one that is disabled, because no drive can erase it. Completes the retirement of
+-- an erased one.
 CREATE FUNCTION advance_retired_tapes(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   tape_ids := ARRAY(SELECT tape_id FROM tapes
@@ -57,6 +59,9 @@ BEGIN
   PERFORM start_repack(id) FROM unnest(tape_ids) id;
   UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, tail_since_s = NULL
   WHERE has_any_key(tape_id, tape_ids) AND is_scratch AND is_disabled;
+  UPDATE tapes SET is_retirement_complete = true
+  WHERE has_any_key(tape_id, tape_ids) AND is_erased(tapes)
+        AND (SELECT true FROM mounts WHERE tape_id = tapes.tape_id AND kind = 'write') IS NULL;
 END $$;
 
 CREATE FUNCTION remove_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -71,8 +76,9 @@ BEGIN
   outcome := coalesce(
     check_names('tape', names, ARRAY(SELECT name FROM tapes WHERE name = ANY (names))),
     (SELECT make_error('precondition_failed', format('tape %s %s', name, obstacle))
-     FROM (SELECT name, CASE WHEN is_retired AND NOT is_erased(tapes) THEN 'is still retiring'
-                             WHEN NOT is_erased(tapes) THEN 'is not empty and erased; run `fta tape retire` first'
+     FROM (SELECT name, CASE WHEN is_retired AND NOT is_retirement_complete THEN 'is still retiring'
+                             WHEN NOT (is_retired OR is_erased(tapes))
+                             THEN 'is not empty and erased; run `fta tape retire` first'
                              WHEN is_tape_disputed(tape_id) OR NOT agrees_with_segments(tapes) THEN 'is disputed'
                              WHEN EXISTS (SELECT FROM mounts WHERE tape_id = tapes.tape_id AND kind = 'write')
                              THEN 'is mounted for writing' END obstacle
@@ -80,7 +86,7 @@ BEGIN
      WHERE obstacle IS NOT NULL LIMIT 1),
     retire_tapes(jsonb_build_object('names', present_names)));
   IF outcome ? 'error_code' THEN RETURN outcome; END IF;
-  UPDATE tapes SET is_removed = true, is_disabled = true WHERE name = ANY (present_names) AND is_erased(tapes);
+  UPDATE tapes SET is_removed = true, is_disabled = true WHERE name = ANY (present_names) AND is_retirement_complete;
   RETURN make_item_count((SELECT count(*) FROM tapes WHERE name = ANY (names)));
 END $$;
 

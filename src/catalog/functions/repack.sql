@@ -144,7 +144,8 @@ BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   tape_ids := ARRAY(SELECT tape_id FROM tapes
                     WHERE is_repacking OR intact_length IS NOT NULL OR (live_file_count = 0 AND NOT is_scratch)
-                          OR (is_retired AND NOT is_erased(tapes) AND (is_disabled OR NOT is_scratch))
+                          OR (is_retired AND CASE WHEN is_erased(tapes) THEN NOT is_retirement_complete
+                                                  ELSE is_disabled OR NOT is_scratch END)
                     UNION ALL SELECT tape_id FROM disputed_tapes WHERE source = '');
   IF tape_ids = '{}' THEN RETURN make_item_count(0); END IF;
   PERFORM check_tape_agreement(tape_ids), advance_retired_tapes(tape_ids);

@@ -52,7 +52,8 @@ CREATE INDEX ON class_deltas (kind);
 ALTER TABLE pools ADD migration_bytes bigint NOT NULL DEFAULT 0;  -- See PoolName in scheduler_operations.h.
 
 -- Retired media; see media.sql. Removed rows stay, because cartridges and empty files can still refer to them.
-ALTER TABLE tapes ADD is_retired boolean NOT NULL DEFAULT false, ADD is_removed boolean NOT NULL DEFAULT false;
+ALTER TABLE tapes ADD is_retired boolean NOT NULL DEFAULT false, ADD is_removed boolean NOT NULL DEFAULT false,
+                  ADD is_retirement_complete boolean NOT NULL DEFAULT false;  -- Never cleared.
 ALTER TABLE libraries ADD is_removed boolean NOT NULL DEFAULT false;
 ALTER TABLE storage_classes ADD is_removed boolean NOT NULL DEFAULT false;
 
