@@ -50,8 +50,8 @@ BEGIN
 END $$;
 
 -- Repacks the retired ones among the tapes. One that was scratch with a write mount, or disputed, starts only later.
--- Writes off the dead bytes of an empty one that is disabled, because no drive can erase it. Completes the retirement of
--- an erased one.
+-- Writes off the dead bytes of an empty one that is disabled, because no drive can erase it.
+-- Completes the retirement of an erased one.
 CREATE FUNCTION advance_retired_tapes(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   tape_ids := ARRAY(SELECT tape_id FROM tapes
