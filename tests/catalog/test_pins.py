@@ -111,3 +111,30 @@ def test_node_reports_decide_above_a_thousand_pins(catalog):
                              {"buffer": {"recall_limit_bytes": 1000, "recall_bytes": held_bytes}})
         return catalog.get_value("SELECT leaves_recall_space('{}', 1001, 100)")
     assert leaves_space(900) and not leaves_space(901)
+
+
+def test_two_draining_nodes_do_not_hand_a_pin_back_and_forth(catalog):
+    def get_states():
+        return [catalog.require("get_replica_states", **catalog.build_eviction(index))[0] for index in range(3)]
+
+    def request_eviction(index):
+        catalog.require("request_replica_eviction", incarnation=catalog.buffers[index]["incarnation"], file_id=file_id)
+
+    file_id = catalog.put("/f")
+    catalog.archive()
+    catalog.set_pin_limit(100)
+    catalog.stage("/f")
+    catalog.maintain()
+    catalog.buffers.append(catalog.register("buffer-2", "buffer"))
+    catalog.require("mark_node_ready", incarnation=catalog.buffers[2]["incarnation"])
+    catalog.require("set_nodes_draining", names=["buffer-0", "buffer-1"], is_draining=True)
+    catalog.publish(file_id, node_index=2)
+    request_eviction(0)
+    request_eviction(1)
+    assert get_states() == ["spare", "spare", "recall"]
+
+    # The pin can return to a node whose drain was cancelled before it evicted its replica.
+    catalog.require("set_nodes_draining", names=["buffer-1"], is_draining=False)
+    catalog.require("set_nodes_draining", names=["buffer-2"], is_draining=True)
+    request_eviction(2)
+    assert get_states() == ["spare", "recall", "spare"]

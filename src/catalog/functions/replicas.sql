@@ -236,7 +236,6 @@ BEGIN
     FROM ROWS FROM (jsonb_array_elements(requests), unnest(node_ids)) calls (request, node));
 END $$;
 
-
 CREATE FUNCTION request_replica_eviction(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   node int := lock_incarnation(request);
@@ -244,7 +243,10 @@ DECLARE
 BEGIN
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM lock_files(ARRAY[id]);
-  UPDATE replicas SET is_eviction_requested = (node_id = node) WHERE has_key(file_id, id);
+  -- The pin passes to a replica without a request. Another draining node keeps its own, or it would get the pin back.
+  UPDATE replicas SET is_eviction_requested = (node_id = node)
+  WHERE has_key(file_id, id)
+        AND (bypass_index(node_id) = node OR NOT (SELECT is_draining FROM nodes WHERE node_id = replicas.node_id));
   PERFORM notify_replicas(ARRAY[id]);
   RETURN '{}';
 END $$;
