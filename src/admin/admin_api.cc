@@ -138,6 +138,18 @@ void add_user_route(const node::NodeContext& context, const char* target, Permis
                     });
 }
 
+// Serves operators too, whose tokens need not have a storage scope.
+void add_explain_route(const node::NodeContext& context) {
+  const auto handle = [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
+    const auto operation = FTA_TRY(read_operation<catalog::ExplainFile>(exchange, principal, Effect::none));
+    if (!principal.has_permission(Permission::admin)) {
+      FTA_TRY(principal.require_permission(Permission::stat, operation.path));
+    }
+    return exchange.respond_json(FTA_TRY(context.get_catalog().call(operation)));
+  };
+  context.add_route("POST", catalog::kExplainTarget, Permission::authenticated, handle);
+}
+
 void add_own_requests_route(const node::NodeContext& context) {
   const auto handle = [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
     auto operation = FTA_TRY(read_operation<catalog::ListStageRequests>(exchange, principal, Effect::none));
@@ -222,7 +234,7 @@ Status start_admin_api(const node::NodeContext& context) {
   add_user_route<ListDirectory>(context, kListTarget);
   add_user_route<GetDirectoryUsage>(context, kUsageTarget);
   add_user_route<CheckDelete>(context, kCheckDeleteTarget, Permission::modify);
-  add_user_route<ExplainFile>(context, kExplainTarget);
+  add_explain_route(context);
   add_own_requests_route(context);
   add_status_routes(context);
   add_page_routes(context.router);

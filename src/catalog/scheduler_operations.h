@@ -107,8 +107,10 @@ struct MountDecision {
   FTA_FIELDS(MountDecision, drive_id, tape_id, kind, is_repack)
 };
 
+constexpr int kUnreadableCost = 1000;  // The read_cost of a library with no usable drive: get_unreadable_cost in SQL.
+
 // Steers new recall jobs: a job goes to the healthy copy with the lowest cost, which is this value, less 40 if the tape
-// is loaded, less 20 if it has a queue, plus 70 if it is being written. Use 1000 or more for a library with no drive.
+// is loaded, less 20 if it has a queue, plus 70 if it is being written.
 struct LibraryCost {
   LibraryId library_id;
   int read_cost = 0;

@@ -1,7 +1,6 @@
 #include "cli/names.h"
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <deque>
 
 #include "cli/walk.h"
 #include "common/path.h"
@@ -63,19 +62,19 @@ Status list_entries(const Session& session, const std::string& path, const ListO
   };
   if (session.is_json) fmt::print("[");
   const bool is_names_only = !options.is_long && !session.is_json && options.localities.empty();
-  std::deque<std::string> directories;
-  root.is_directory ? directories.push_back(path) : print_entry(path, root);
-  for (; !directories.empty(); directories.pop_front()) {
-    const std::string& directory = directories.front();
+  const auto list_directory = [&](const std::string& directory, std::vector<std::string>& subdirectories) {
     const auto visit_entry = [&](const catalog::Entry& entry) -> Status {
       std::string entry_path = join_path(directory, entry.name);
       print_entry(entry_path, entry);
-      if (options.is_recursive && entry.is_directory) directories.push_back(std::move(entry_path));
+      if (options.is_recursive && entry.is_directory) subdirectories.push_back(std::move(entry_path));
       return {};
     };
-    Status status = session.client.list_directory(directory, visit_entry, {}, is_names_only);
-    // A subdirectory can be deleted during the listing.
-    if (!status && (status.error().code != ErrorCode::not_found || directory == path)) return status;
+    return session.client.list_directory(directory, visit_entry, {}, is_names_only);
+  };
+  if (root.is_directory) {
+    FTA_TRY(walk_directories(path, /*thread_count=*/1, list_directory));
+  } else {
+    print_entry(path, root);
   }
   if (session.is_json) fmt::print("]\n");
   return {};

@@ -92,16 +92,8 @@ Status run_audit(const Session& session, bool is_deep) {
 }
 
 Status explain_file(const Session& session, const std::string& path) {
-  const catalog::ExplainFile operation{path};
-  auto response = session.client.call<catalog::ExplainFile::Response>(catalog::kExplainTarget, operation);
-  // An operator's token need not have a storage scope.
-  if (!response && response.error().code == ErrorCode::permission_denied) {
-    if (auto admin_response = session.client.call_admin(operation);
-        admin_response || admin_response.error().code != ErrorCode::permission_denied) {
-      response = std::move(admin_response);
-    }
-  }
-  const auto reasons = FTA_TRY(std::move(response));
+  const auto reasons =
+      FTA_TRY(session.client.call<catalog::ExplainFile::Response>(catalog::kExplainTarget, catalog::ExplainFile{path}));
   std::string text;
   for (const catalog::WaitReason& reason : reasons) {
     text += fmt::format("{}{}, waiting for {}: {}", text.empty() ? "" : "\n", reason.job,

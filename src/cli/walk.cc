@@ -10,13 +10,16 @@
 namespace fta::cli {
 namespace {
 
-using DirectoryVisitor = std::function<Status(const std::string& directory, std::vector<std::string>& subdirectories)>;
+RemoteFile make_remote_file(std::string path, const catalog::Entry& entry) {
+  return {std::move(path), entry.file_id, entry.size, entry.locality, entry.created_at_s};
+}
 
-// Visits one level at a time, on several threads. Skips a subdirectory that is deleted meanwhile.
-Status walk_directories(const std::string& root, const DirectoryVisitor& visit) {
+}  // namespace
+
+Status walk_directories(const std::string& root, int thread_count, const DirectoryVisitor& visit) {
   for (std::vector<std::string> level{root}; !level.empty();) {
     std::vector<std::vector<std::string>> children(level.size());
-    FTA_TRY(run_in_parallel(level.size(), kMetadataThreadCount, [&](size_t index) -> Status {
+    FTA_TRY(run_in_parallel(level.size(), thread_count, [&](size_t index) -> Status {
       Status status = visit(level[index], children[index]);
       return !status && status.error().code == ErrorCode::not_found && level[index] != root ? Status() : status;
     }));
@@ -26,30 +29,26 @@ Status walk_directories(const std::string& root, const DirectoryVisitor& visit) 
   return {};
 }
 
-RemoteFile make_remote_file(std::string path, const catalog::Entry& entry) {
-  return {std::move(path), entry.file_id, entry.size, entry.locality, entry.created_at_s};
-}
-
-}  // namespace
-
 Result<RemoteTree> list_tree(client::Client& client, const std::string& root, const catalog::Entry& root_entry) {
   if (!root_entry.is_directory) return RemoteTree{.files = {make_remote_file(root, root_entry)}};
   RemoteTree tree{.directories = {root}};
   std::mutex mutex;
-  FTA_TRY(walk_directories(root, [&](const std::string& directory, std::vector<std::string>& subdirectories) {
-    return client.list_directory(directory, [&](const catalog::Entry& entry) -> Status {
-      std::string path = join_path(directory, entry.name);
-      // Downloads turn these names into local paths.
-      if (normalize_path(path) != path) return make_error(ErrorCode::internal, "the server listed the path {:?}", path);
-      const std::lock_guard lock(mutex);
-      if (entry.is_directory) {
-        subdirectories.push_back(tree.directories.emplace_back(std::move(path)));
-      } else {
-        tree.files.push_back(make_remote_file(std::move(path), entry));
-      }
-      return {};
-    });
-  }));
+  FTA_TRY(walk_directories(root, kMetadataThreadCount,
+                           [&](const std::string& directory, std::vector<std::string>& subdirectories) {
+                             return client.list_directory(directory, [&](const catalog::Entry& entry) -> Status {
+                               std::string path = join_path(directory, entry.name);
+                               // Downloads turn these names into local paths.
+                               if (normalize_path(path) != path)
+                                 return make_error(ErrorCode::internal, "the server listed the path {:?}", path);
+                               const std::lock_guard lock(mutex);
+                               if (entry.is_directory) {
+                                 subdirectories.push_back(tree.directories.emplace_back(std::move(path)));
+                               } else {
+                                 tree.files.push_back(make_remote_file(std::move(path), entry));
+                               }
+                               return {};
+                             });
+                           }));
   std::ranges::sort(tree.files, {}, &RemoteFile::path);
   return tree;
 }
@@ -66,15 +65,17 @@ Result<std::map<std::string, Usage>> measure_tree(client::Client& client, const 
       if (length >= directory.size()) break;
     }
   };
-  FTA_TRY(walk_directories(root, [&](const std::string& directory, std::vector<std::string>& subdirectories) -> Status {
-    catalog::UsagePage page;
-    do {
-      page = FTA_TRY(client.get_usage(directory, page.next_after_name));
-      add_to_ancestors(directory, page);
-      for (const std::string& name : page.directory_names) subdirectories.push_back(join_path(directory, name));
-    } while (!page.next_after_name.empty());
-    return {};
-  }));
+  FTA_TRY(walk_directories(root, kMetadataThreadCount,
+                           [&](const std::string& directory, std::vector<std::string>& subdirectories) -> Status {
+                             catalog::UsagePage page;
+                             do {
+                               page = FTA_TRY(client.get_usage(directory, page.next_after_name));
+                               add_to_ancestors(directory, page);
+                               for (const std::string& name : page.directory_names)
+                                 subdirectories.push_back(join_path(directory, name));
+                             } while (!page.next_after_name.empty());
+                             return {};
+                           }));
   return totals;
 }
 

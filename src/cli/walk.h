@@ -1,6 +1,7 @@
 // Walks of the archive's directory tree.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "client/client.h"
@@ -8,6 +9,12 @@
 namespace fta::cli {
 
 inline constexpr int kMetadataThreadCount = 16;
+
+// Appends the paths of the subdirectories to visit next.
+using DirectoryVisitor = std::function<Status(const std::string& directory, std::vector<std::string>& subdirectories)>;
+
+// Visits one level at a time, in order if `thread_count` is 1. Skips a subdirectory that is deleted meanwhile.
+Status walk_directories(const std::string& root, int thread_count, const DirectoryVisitor& visit);
 
 struct RemoteFile {
   std::string path;

@@ -10,8 +10,7 @@
 namespace fta::scheduler {
 namespace {
 
-constexpr size_t kMaxReroutedTapes = 4;  // Per tick. Each moves up to 2,000 jobs.
-constexpr int kUnusableLibraryCost = 1000;
+constexpr size_t kMaxReroutedTapes = 4;           // Per tick. Each moves up to 2,000 jobs.
 constexpr int kMaxLoadCost = 19;                  // Under the catalog's discount for a tape that already has a queue.
 constexpr double kMinExpeditedSweepCycles = 2.5;  // Interrupting a shorter sweep costs more locates than it is worth.
 constexpr double kPopularReadShare = 0.02;  // Of all drives' rate; assumed to flow through the popular cache segment.
@@ -66,7 +65,7 @@ std::vector<catalog::LibraryCost> compute_library_costs(const ClusterState& stat
     const bool has_spare_drives = state.has_spare_drives(library_id);
     costs.push_back(
         {.library_id = library_id,
-         .read_cost = library.usable_drive_count == 0 ? kUnusableLibraryCost
+         .read_cost = library.usable_drive_count == 0 ? catalog::kUnreadableCost
                                                       : static_cast<int>(std::min<double>(load_cost, kMaxLoadCost)),
          .has_spare_drives = has_spare_drives,
          .prefetch_horizon_s = get_prefetch_horizon_s(state, get_max_waiting_priority(assignment, library_id)),

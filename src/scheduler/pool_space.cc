@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace fta::scheduler {
+namespace {
+
+constexpr int kTapesPerSpare = 200;  // get_uncommitted_bytes in media.sql leaves the same spares.
+
+}  // namespace
 
 int64_t get_live_length(const TapeState& tape) {
   const double live_ratio = 1.0 * tape.live_bytes / std::max<int64_t>(1, tape.dead_bytes + tape.live_bytes);
@@ -48,7 +53,7 @@ PoolSpace measure_pool_space(const PoolState& pool) {
   const int64_t unused_end_bytes = space.repacking_bytes / tape_bytes * space.max_file_bytes;
   const int64_t needed_count = (space.repacking_bytes + unused_end_bytes + tape_bytes - 1) / tape_bytes;
   const int64_t tape_count = space.tape_count;
-  space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / 200, needed_count);
+  space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / kTapesPerSpare, needed_count);
   const int64_t next_repack_bytes = std::min(space.max_capacity_bytes, total_bytes - space.max_capacity_bytes);
   space.reserved_bytes =
       space.repacking_bytes + pool.migration_bytes + std::max<int64_t>(0, next_repack_bytes - returning_bytes);

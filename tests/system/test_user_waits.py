@@ -64,6 +64,9 @@ def test_stage_beyond_the_pin_limit_names_its_reason_and_leaves_get_working(clus
     path = next(file["path"] for file in cluster.get_stage_status(request_id)["files"] if file["state"] != "COMPLETED")
     assert json.loads(run_as_user(cluster, token, "explain", path, "--json").stdout)[0]["job"] in ("recall", "pin")
 
+    operator_token = cluster.create_token("operator", "fta.admin")
+    assert json.loads(run_as_user(cluster, operator_token, "explain", path, "--json").stdout)
+
     other_token = cluster.create_token("other", "storage.stage:/other")
     assert list_requests(other_token) == []
     assert cluster.request("POST", "/api/files/requests", token=other_token, json={"user": "analyst"}).json() == []

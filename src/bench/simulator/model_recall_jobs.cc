@@ -9,6 +9,7 @@ namespace {
 using catalog::QueueKind;
 
 constexpr int64_t kRepackFileCount = 1'000'000'000;
+constexpr int kMaxCostDiscount = 100;
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
 }  // namespace
@@ -25,11 +26,12 @@ void ModelCatalog::queue_recall(size_t file_index, bool is_rerouting) {
     const int64_t tape_id = candidate.tape->info.tape_id.value;
     const bool is_current = file.recall_job && file.recall_job->key == tape_id;
     const int cost = get_read_cost(*candidate.tape);
+    const bool is_readable = cost < catalog::kUnreadableCost - kMaxCostDiscount;
     const auto hash = static_cast<uint32_t>(tape_id * tape_id * 2'654'435'761);
     const catalog::TapeInfo& tape = candidate.tape->info;
     const double deleted_at_s =
-        candidate.is_repacking() && cost < 900 ? tape.oldest_delete_at_s.value_or(kNever) : kNever;
-    return std::tuple(is_rerouting && cost >= 900, deleted_at_s, is_current == is_rerouting, cost, hash);
+        candidate.is_repacking() && is_readable ? tape.oldest_delete_at_s.value_or(kNever) : kNever;
+    return std::tuple(is_rerouting && !is_readable, deleted_at_s, is_current == is_rerouting, cost, hash);
   });
   const ModelFile::Request request = file.requests.empty()
                                          ? ModelFile::Request{.file_count = kRepackFileCount}

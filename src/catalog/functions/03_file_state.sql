@@ -19,7 +19,7 @@ FROM segments, LATERAL (SELECT * FROM tapes WHERE has_key(tape_id, segments.tape
 
 -- A query evaluates only the columns that it uses, at a fraction of the cost of a function call for each row.
 CREATE VIEW file_conditions AS
-SELECT *,
+SELECT *, copy_pool_ids IS NOT NULL is_migrating,  -- See class_migrations.sql.
        (SELECT pool_ids FROM storage_classes WHERE has_key(class_id, files.class_id)) pool_ids,
        (SELECT count(*) FROM tape_copies WHERE has_key(file_id, files.file_id) AND is_healthy) healthy_copy_count,
        ARRAY(SELECT copy_number::int FROM tape_copies
@@ -48,6 +48,15 @@ BEGIN
           WHERE has_key(file_id, id) AND is_healthy AND copy_number <= copy_count);
 END $$;
 
+-- The copies that a migrating file lacks, for its own class or its final one.
+CREATE FUNCTION list_missing_copies(id bigint) RETURNS int[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT copy_number
+               FROM migrating_files, unnest(copy_pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
+               WHERE has_key(file_id, id) AND pool_id = ANY (pool_ids || final_pool_ids)
+                     AND copy_number <> ALL (current_copy_numbers));
+END $$;
+
 -- P1, P4: has_all_copies is the condition for reporting a file as archived. An eviction needs file_safety too. A rare
 -- branch calls a function, because every subquery is initialized even if no row needs it.
 CREATE VIEW file_states AS
@@ -57,8 +66,12 @@ SELECT *, (SELECT CASE WHEN size = 0 THEN 'none'
                        WHEN has_replica THEN 'disk'
                        WHEN has_replica IS NULL AND count_healthy_copies(file_id) = 0 THEN 'lost' ELSE 'unavailable' END
            FROM (SELECT is_on_disk has_replica OFFSET 0) disk) locality
-FROM (SELECT *, CASE WHEN copy_pool_ids IS NULL THEN healthy_copy_count = cardinality(pool_ids)
-                     ELSE has_copies_of_class(file_id) END has_all_copies FROM file_conditions) conditions;
+FROM (SELECT *, CASE WHEN is_migrating THEN has_copies_of_class(file_id)
+                     ELSE healthy_copy_count = cardinality(pool_ids) END has_all_copies,
+             -- A copy has to be written: for the first time, or for a repair, a repack or a migration.
+             CASE WHEN is_migrating THEN list_missing_copies(file_id) <> '{}'
+                  ELSE cardinality(current_copy_numbers) < cardinality(pool_ids) END lacks_copy
+      FROM file_conditions) conditions;
 
 CREATE FUNCTION get_locality(id bigint) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -172,9 +185,7 @@ BEGIN
          array_agg(file_id) FILTER (WHERE needs_recall AND is_on_disk IS NULL AND NOT has_tape_copy) to_fail,
          array_agg(file_id) FILTER (WHERE is_on_disk IS NOT NULL) to_notify
   INTO ids
-  FROM (SELECT file_id, is_on_disk, is_waiting, has_recall_job, copy_pool_ids IS NOT NULL is_migrating,
-               CASE WHEN copy_pool_ids IS NULL THEN cardinality(current_copy_numbers) < cardinality(pool_ids)
-                    ELSE list_missing_copies(file_id) <> '{}' END lacks_copy
+  FROM (SELECT file_id, is_on_disk, is_waiting, has_recall_job, is_migrating, lacks_copy
         FROM file_states WHERE file_id = ANY (file_ids) AND size > 0 OFFSET 0) state,
        LATERAL (SELECT is_on_disk IS NOT TRUE AND (is_waiting IS NOT NULL OR lacks_copy) needs_recall,
                        (SELECT count(*) > 0 FROM tape_copies WHERE file_id = state.file_id) has_tape_copy) derived;
@@ -206,7 +217,7 @@ BEGIN
                          WHERE file_id = file_states.file_id AND copy_number = copies.copy_number)
   FROM file_states, unnest(coalesce(copy_pool_ids, pool_ids)) WITH ORDINALITY copies (pool_id, copy_number)
   WHERE file_id = ANY (file_ids) AND copy_number <> ALL (current_copy_numbers)
-        AND (copy_pool_ids IS NULL OR copy_number = ANY (list_missing_copies(file_id)))
+        AND (NOT is_migrating OR copy_number = ANY (list_missing_copies(file_id)))
   ON CONFLICT DO NOTHING;
 END $$;
 

@@ -307,11 +307,11 @@ BEGIN
   INTO ids
   FROM unnest(live) segment, LATERAL (
     SELECT is_archived, is_complete,
-           has_recall_job OR is_waiting IS NOT NULL OR copy_pool_ids IS NOT NULL
+           has_recall_job OR is_waiting IS NOT NULL OR is_migrating
            OR (NOT is_complete AND is_on_disk IS NOT TRUE) needs_reconcile
     FROM file_states, LATERAL (SELECT is_archived OR count(*) = cardinality(pool_ids) is_complete FROM segments
                                WHERE file_id = file_states.file_id
-                                     AND (copy_pool_ids IS NULL OR has_copies_of_class(file_id))) copies
+                                     AND (NOT is_migrating OR has_copies_of_class(file_id))) copies
     WHERE has_key(file_id, segment.file_id) AND (size, adler32) = (segment.size, segment.adler32) LIMIT 1) state;
   IF ids.match_count <> cardinality(live) THEN
     RAISE 'a segment of mount % does not match the size and Adler-32 of its file', mount.mount_id;

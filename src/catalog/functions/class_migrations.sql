@@ -53,15 +53,6 @@ FROM (SELECT *, coalesce((SELECT class_id FROM class_migrations WHERE has_key(mi
                          class_id) final_class_id
       FROM file_safety file WHERE cardinality(copy_pool_ids) > 0) migrating;
 
--- The copies that a migrating file lacks, for its own class or its final one.
-CREATE FUNCTION list_missing_copies(id bigint) RETURNS int[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN ARRAY(SELECT copy_number
-               FROM migrating_files, unnest(copy_pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
-               WHERE has_key(file_id, id) AND pool_id = ANY (pool_ids || final_pool_ids)
-                     AND copy_number <> ALL (current_copy_numbers));
-END $$;
-
 -- An estimate of the bytes that a segment adds to its file.
 CREATE FUNCTION get_framing_bytes() RETURNS int LANGUAGE sql IMMUTABLE RETURN 1000;
 

@@ -15,7 +15,7 @@ END $$;
 CREATE FUNCTION get_uncommitted_bytes(pool int, excluded_ids int[] DEFAULT '{}') RETURNS bigint
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  tapes_per_spare CONSTANT int := 200;
+  tapes_per_spare CONSTANT int := 200;  -- kTapesPerSpare.
   usable_fraction CONSTANT float8 := 0.98;  -- Files do not span tapes, so their ends stay unused.
 BEGIN
   RETURN coalesce((

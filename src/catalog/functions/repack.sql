@@ -51,14 +51,14 @@ END $$;
 CREATE FUNCTION sweep_repacks(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit int := request->>'limit';
-  uptime_s float8 := get_service_time();
+  service_time_s float8 := get_service_time();
   sweep repack_cursors;
   tape tapes;
   is_emptying boolean;
   page record;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
-  SELECT * INTO sweep FROM repack_cursors WHERE resume_at_uptime_s <= uptime_s
+  SELECT * INTO sweep FROM repack_cursors WHERE resume_at_uptime_s <= service_time_s
   ORDER BY sweep_count, start_position LIMIT 1;
   IF NOT FOUND THEN RETURN make_item_count(0); END IF;
   SELECT * INTO tape FROM tapes WHERE has_key(tape_id, sweep.tape_id);
@@ -79,7 +79,7 @@ BEGIN
   ELSIF (SELECT is_repacking OR intact_length IS NOT NULL FROM tapes WHERE tape_id = sweep.tape_id)
         OR EXISTS (SELECT FROM segments WHERE tape_id = sweep.tape_id AND is_damaged) THEN
     UPDATE repack_cursors SET start_position = 0, sweep_count = sweep_count + 1,
-                              resume_at_uptime_s = uptime_s + 10 * 2 ^ least(sweep_count, 8)
+                              resume_at_uptime_s = service_time_s + 10 * 2 ^ least(sweep_count, 8)
     WHERE tape_id = sweep.tape_id;
   ELSE
     DELETE FROM repack_cursors WHERE tape_id = sweep.tape_id;

@@ -36,7 +36,7 @@ CREATE FUNCTION begin_upload_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpg
 DECLARE
   gateway_ids int[] := lock_incarnations(requests);
   batch record := lock_upload_requests(requests);
-  uptime_s float8 := get_service_time();
+  service_time_s float8 := get_service_time();
   responses jsonb[];
   admitted_ids bigint[];
 BEGIN
@@ -49,7 +49,7 @@ BEGIN
   ), registered AS (
     INSERT INTO uploads
     SELECT file_id, ARRAY(SELECT jsonb_path_query(replicas, '$[*].replica_id')::bigint),
-           ARRAY(SELECT jsonb_path_query(replicas, '$[*].node_id')::int), false, uptime_s
+           ARRAY(SELECT jsonb_path_query(replicas, '$[*].node_id')::int), false, service_time_s
     FROM checked WHERE outcome IS NULL AND replicas <> '[]' ORDER BY file_id ON CONFLICT DO NOTHING
   )
   SELECT array_agg(coalesce(outcome, '{}')), array_agg(file_id) FILTER (WHERE outcome IS NULL AND replicas <> '[]')
@@ -94,7 +94,7 @@ END $$;
 -- request that it has linked, and null for the others.
 CREATE FUNCTION link_new_names(parsed upload_request[], open_ids bigint[]) RETURNS int[] LANGUAGE plpgsql AS $$
 DECLARE
-  uptime_s float8 := get_service_time();
+  service_time_s float8 := get_service_time();
   links record;
   class_ids int[] := array_fill(NULL::int, ARRAY[cardinality(parsed)]);
 BEGIN
@@ -112,7 +112,8 @@ BEGIN
     SELECT * FROM first_attempts WHERE (file_id IN (TABLE named)) IS TRUE
   ), stored AS (
     INSERT INTO request_outcomes
-    SELECT key, md5('put ' || path)::uuid, uptime_s, is_client_key, make_stored_outcome(file_id, size, adler32)
+    SELECT key, md5('put ' || path)::uuid, service_time_s, is_client_key,
+           make_stored_outcome(file_id, size, adler32)
     FROM linked)
   SELECT array_agg(number) numbers, array_agg(class_id) class_ids INTO links FROM linked;
   FOR link_index IN 1..coalesce(cardinality(links.numbers), 0) LOOP
