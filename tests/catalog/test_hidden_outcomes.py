@@ -167,3 +167,26 @@ def test_replica_of_a_hidden_upload_is_kept_without_a_halt(catalog):
         assert resolve_disks(clone, disks) == ["unexplained"] * 2
     unissued_replica = {"file_id": catalog.generate_id(), "replica_id": catalog.generate_id()}
     assert resolve_disks(catalog, [catalog.buffers[0] | {"replicas": [unissued_replica]}]) == ["unknown"]
+
+
+@pytest.mark.parametrize("table", ["request_outcomes", "request_keys"])
+def test_cleared_commit_bit_lets_no_repeat_execute(catalog, table):
+    page_number = start_xact_page(catalog)
+    outcomes = execute_first_attempts(catalog)
+    with clone_catalog(catalog) as clone:  # A read sets hint bits.
+        transaction_ids = [row[0] for row in clone.query(f"SELECT xmin::text::bigint FROM {table}")]
+    file_ids = put_newer_files(catalog)
+    assert len(transaction_ids) == len(REQUESTS)
+    for transaction_id in transaction_ids:
+        content = bytearray(read_xact_page(catalog, page_number))
+        offset, slot = divmod(transaction_id % XACT_PAGE_SIZE, TRANSACTIONS_PER_BYTE)
+        content[offset] &= ~(1 << 2 * slot)
+        with damage_xact_page(catalog, page_number, content) as clone:
+            clone.query("VACUUM FREEZE request_outcomes, request_keys")  # Removes the hidden row.
+            assert check_repeats(clone, outcomes, file_ids) == (table == "request_outcomes")
+
+
+def test_batch_records_its_keys_in_one_subtransaction(catalog):
+    catalog.call_batch("make_directory", [{"identity": catalog.create_identity(), "path": f"/{index}"}
+                                          for index in range(100)])
+    assert catalog.query("SELECT count(*), count(DISTINCT xmin::text) FROM request_keys") == [(100, 1)]

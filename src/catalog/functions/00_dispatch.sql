@@ -21,6 +21,7 @@ BEGIN
     RAISE cannot_connect_now USING MESSAGE = 'the primary has no synchronous standby';
   END IF;
   responses := call_operation(function_name, requests);
+  IF current_setting('fta.request_keys', true) <> '' THEN PERFORM insert_deferred_keys(); END IF;
   -- A lost row can make a function return null, which would shift the responses of the other requests.
   IF num_nonnulls(VARIADIC responses) IS DISTINCT FROM jsonb_array_length(requests) THEN
     RAISE data_corrupted USING MESSAGE = function_name || ' has no response for one of its requests';
@@ -147,8 +148,11 @@ BEGIN
 END $$;
 
 CREATE FUNCTION store_outcome(request jsonb, fingerprint text, outcome jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  key uuid := get_request_key(request);
+  deferred_keys text := defer_request_keys(ARRAY[key]);
 BEGIN
-  INSERT INTO request_outcomes VALUES (get_request_key(request), md5(fingerprint)::uuid, get_service_time(),
+  INSERT INTO request_outcomes VALUES (key, md5(fingerprint)::uuid, get_service_time(),
                                        (request#>'{identity,is_client_key}')::boolean, outcome);
   RETURN outcome;
 END $$;

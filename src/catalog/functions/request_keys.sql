@@ -1,13 +1,22 @@
 -- R10 for R2: a repeat that is taken for a first attempt would delete, move or replace a newer file. So the key of each
 -- row of request_outcomes is also in request_keys, and a request is a first attempt only if both tables lack its key.
 
-CREATE FUNCTION insert_request_keys() RETURNS trigger LANGUAGE plpgsql AS $$
+-- Precondition: this transaction has stored the outcomes of `keys`. execute_batch inserts them at its end.
+CREATE FUNCTION defer_request_keys(keys uuid[]) RETURNS text LANGUAGE sql
+RETURN set_config('fta.request_keys',
+                  concat_ws(',', nullif(current_setting('fta.request_keys', true), ''), array_to_string(keys, ',')),
+                  true);
+
+-- The keys get a subtransaction, whose id has its own commit bit in pg_xact, so one cleared bit cannot hide both
+-- records. A batch needs only one: more than 64 in a transaction would slow down all snapshots.
+CREATE FUNCTION insert_deferred_keys() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  keys uuid[] := string_to_array(current_setting('fta.request_keys'), ',');
+  setting text := set_config('fta.request_keys', '', true);
 BEGIN
-  INSERT INTO request_keys SELECT request_key FROM new_rows;
-  RETURN NULL;
+  INSERT INTO request_keys SELECT unnest(keys);
+EXCEPTION WHEN raise_exception THEN RAISE;  -- A handler makes the block a subtransaction.
 END $$;
-CREATE TRIGGER on_insert AFTER INSERT ON request_outcomes REFERENCING NEW TABLE new_rows
-  EXECUTE FUNCTION insert_request_keys();
 
 -- Precondition: `key` is locked and has no visible outcome. Fails the request if damage may have hidden one.
 CREATE FUNCTION confirm_first_attempt(key uuid) RETURNS void LANGUAGE plpgsql AS $$

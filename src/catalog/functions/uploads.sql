@@ -115,7 +115,8 @@ BEGIN
     SELECT key, md5('put ' || path)::uuid, service_time_s, is_client_key,
            make_stored_outcome(file_id, size, adler32)
     FROM linked)
-  SELECT array_agg(number) numbers, array_agg(class_id) class_ids INTO links FROM linked;
+  SELECT array_agg(number) numbers, array_agg(class_id) class_ids, defer_request_keys(array_agg(key))
+  INTO links FROM linked;
   FOR link_index IN 1..coalesce(cardinality(links.numbers), 0) LOOP
     class_ids[links.numbers[link_index]] := links.class_ids[link_index];
   END LOOP;
