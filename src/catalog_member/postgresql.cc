@@ -307,12 +307,6 @@ Status Postgresql::request_promotion() {
   return {};
 }
 
-void Postgresql::request_checkpoint() const {
-  if (const auto connection = connect_as_superuser(members_, node_)) {
-    std::ignore = (*connection)->execute_sql("CHECKPOINT", {}, [] { return true; });
-  }
-}
-
 Status Postgresql::start_server(const NodeConfig* upstream) {
   const std::string data_path = directory_.get_path(kDataDirectory);
   if (::chmod(data_path.c_str(), 0700) != 0) return make_system_error("chmod", data_path);

@@ -110,8 +110,6 @@ class Postgresql {
   Status request_promotion();
   // True from request_promotion until the server is killed.
   bool is_promoted() const { return is_promoted_; }
-  // Does not wait for it.
-  void request_checkpoint() const;
 
  private:
   std::string get_program(std::string_view name) const;

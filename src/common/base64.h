@@ -8,8 +8,6 @@
 
 namespace fta {
 
-std::string encode_base64(std::string_view bytes);
-
 // Errors: invalid_argument.
 Result<std::string> decode_base64(std::string_view text);
 

@@ -45,11 +45,12 @@ TEST(Json, OnlyStrictReadingRejectsAnUnknownMember) {
   EXPECT_EQ(from_strict_json<Sample>(json::array()).error().message, "expected an object");
 }
 
-TEST(Base64, RoundTripsEveryPaddingAndNulBytes) {
-  EXPECT_EQ(encode_base64("foob"), "Zm9vYg==");
+TEST(Base64, DecodesEveryPaddingAndNulBytes) {
+  EXPECT_EQ(decode_base64("Zm9vYg==").value(), "foob");
+  const char* texts[] = {"", "AA==", "AP8=", "AP8A", "AP8AAA==", "AP8AAAA="};
   const std::string bytes("\0\xff\0\0\0", 5);
   for (size_t size = 0; size <= bytes.size(); ++size) {
-    EXPECT_EQ(decode_base64(encode_base64(bytes.substr(0, size))).value(), bytes.substr(0, size));
+    EXPECT_EQ(decode_base64(texts[size]).value(), bytes.substr(0, size));
   }
   for (const char* text : {"Z", "Zm9vYg", "Zm9!", "=="}) EXPECT_FALSE(decode_base64(text)) << text;
 }

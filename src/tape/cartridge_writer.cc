@@ -23,12 +23,6 @@ Result<CartridgeWriter> CartridgeWriter::create(const std::filesystem::path& lib
   return writer;
 }
 
-Result<catalog::ImportedFile> CartridgeWriter::append(FileId file_id, int copy_number, const std::string& path,
-                                                      std::string_view content) {
-  return append({file_id, std::ssize(content), compute_adler32(content), copy_number, path},
-                make_memory_source(content));
-}
-
 Result<catalog::ImportedFile> CartridgeWriter::append(const FileHeader& header, const ByteSource& payload) {
   const catalog::ImportedFile imported{header.file_id, header.path, header.size,
                                        header.adler32, position_,   header.get_length()};

@@ -18,9 +18,6 @@ class CartridgeWriter {
                                         const Label& label, int64_t capacity_bytes);
 
   // Errors: end_of_tape.
-  Result<catalog::ImportedFile> append(FileId file_id, int copy_number, const std::string& path,
-                                       std::string_view content);
-  // For a file that does not fit in memory.
   Result<catalog::ImportedFile> append(const FileHeader& header, const ByteSource& payload);
 
   // Syncs the cartridge and releases its lock.

@@ -100,9 +100,9 @@ using CartridgeTest = LibraryTest;
 TEST_F(CartridgeTest, ReaderListsAndExtractsWhatTheWriterWrote) {
   const Label label{cluster_id, TapeId{7}, 3};
   CartridgeWriter writer = CartridgeWriter::create(directory, "T", label, 300).value();
-  const catalog::ImportedFile first = writer.append(FileId{1}, 2, "/a", "first").value();
-  const catalog::ImportedFile second = writer.append(FileId{2}, 2, "/b", "second").value();
-  EXPECT_EQ(get_error_code(writer.append(FileId{3}, 2, "/c", std::string(100, 'x'))), ErrorCode::end_of_tape);
+  const catalog::ImportedFile first = append_file(writer, FileId{1}, 2, "/a", "first").value();
+  const catalog::ImportedFile second = append_file(writer, FileId{2}, 2, "/b", "second").value();
+  EXPECT_EQ(get_error_code(append_file(writer, FileId{3}, 2, "/c", std::string(100, 'x'))), ErrorCode::end_of_tape);
   ASSERT_TRUE(writer.finish());
   EXPECT_EQ(get_error_code(CartridgeWriter::create(directory, "T", label, 300)), ErrorCode::already_exists);
 

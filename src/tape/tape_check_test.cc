@@ -16,8 +16,8 @@ class TapeCheckTest : public LibraryTest {
  protected:
   TapeCheckTest() {
     CartridgeWriter writer = CartridgeWriter::create(directory, "T", label, kCapacityBytes).value();
-    first_end_position = kLabelBytes + writer.append(FileId{1}, 1, "/a", "first").value().length;
-    tape.end_position = first_end_position + writer.append(FileId{2}, 1, "/b", "second").value().length;
+    first_end_position = kLabelBytes + append_file(writer, FileId{1}, 1, "/a", "first").value().length;
+    tape.end_position = first_end_position + append_file(writer, FileId{2}, 1, "/b", "second").value().length;
     EXPECT_TRUE(writer.finish());
     EXPECT_TRUE(drive.load({.tape_id = tape.tape_id, .tape_name = "T", .capacity_bytes = kCapacityBytes}, 0, {}));
   }

@@ -5,7 +5,10 @@
 
 #include <utility>
 
+#include "common/checksum.h"
 #include "common/random.h"
+#include "tape/cartridge_writer.h"
+#include "tape/record.h"
 #include "tape/simulated_drive.h"
 
 namespace fta::tape {
@@ -13,6 +16,12 @@ namespace fta::tape {
 template <class T>
 std::optional<ErrorCode> get_error_code(const Result<T>& result) {
   return result ? std::nullopt : std::optional(result.error().code);
+}
+
+inline Result<catalog::ImportedFile> append_file(CartridgeWriter& writer, FileId file_id, int copy_number,
+                                                 const std::string& path, std::string_view content) {
+  return writer.append({file_id, std::ssize(content), compute_adler32(content), copy_number, path},
+                       make_memory_source(content));
 }
 
 class LibraryTest : public testing::Test {
