@@ -97,6 +97,7 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
 void Membership::subscribe_to_wake_ups() {
   for (const NodeId node_id : {NodeId{}, get_node_id()}) {
     subscriptions_.push_back(catalog_->subscribe(get_wake_up_topic(node_id), [this, node_id](std::string_view name) {
+      if (node_id) woken_at_s_ = get_monotonic_s();
       WakeUp wake_up = WakeUp::term;
       // Both subscriptions receive an empty payload from a new primary.
       if (name.empty() ? !node_id : boost::describe::enum_from_string(std::string(name).c_str(), wake_up)) {

@@ -71,6 +71,8 @@ class Membership {
 
   // HeartbeatAnswer::has_orders of the last heartbeat.
   bool has_orders() const { return has_orders_; }
+  // The monotonic time of the last wake-up that was addressed to this node alone, or zero.
+  double get_woken_at_s() const { return woken_at_s_; }
 
   // Raises the alarm, halts the whole cluster and exits. For evidence that the catalog is older than this node's data.
   [[noreturn]] void halt_cluster(const std::string& reason);
@@ -88,6 +90,7 @@ class Membership {
   std::string node_name_;
   Role role_ = Role::buffer;
   std::atomic<bool> has_orders_ = false;
+  std::atomic<double> woken_at_s_ = 0;
   std::atomic<int64_t> revocations_version_ = -1;
   std::atomic<bool> has_save_failed_ = false;
   std::filesystem::path state_path_;

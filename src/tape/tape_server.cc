@@ -4,6 +4,8 @@
 #include <prometheus/gauge.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "catalog/retry.h"
 #include "common/api.h"
 #include "common/progress.h"
@@ -22,6 +24,10 @@ constexpr double kActivitySampleIntervalS = 0.05;  // The leader estimates the d
 // These two slow polls cover lost wake-ups: while the catalog reports new orders, and while a mount runs.
 constexpr double kOrderPollIntervalS = 2;
 constexpr double kMountPollIntervalS = 5;
+// The fast poll after an order whose wake-up was lost. Mounts come in chains, such as the three of each repack in a
+// full pool, along which the delays of the slow polls would add up.
+constexpr double kFastPollIntervalS = 0.1;
+constexpr double kFastPollDurationS = 10;
 constexpr double kMinSyncIntervalS = 0.005;  // Lets the changes of many drives share a call.
 constexpr double kMinScanLockTimeoutS = 3;
 
@@ -70,14 +76,22 @@ class RunningTapeServer final : public TapeServer {
  private:
   void request_sync() { context_.membership.get_wake_ups().notify_listeners(catalog::WakeUp::mounts); }
 
+  // True if no wake-up has arrived since the latest order was made. A late one ends the fast poll.
+  bool are_wake_ups_lost() const {
+    return context_.membership.get_woken_at_s() < last_order_.made_after_s &&
+           get_monotonic_s() < last_order_.received_at_s + kFastPollDurationS;
+  }
+
   // A change of mount or cartridge takes a transaction. A change of activity goes only to the catalog server's memory.
   void follow_drives(const std::stop_token& stop) {
     const double heartbeat_interval_s = context_.config.settings.heartbeat_interval_s;
-    bool is_sync_due = listener_.wait_for_wake_up(has_mounts_ ? kActivitySampleIntervalS : heartbeat_interval_s, stop);
+    const bool is_active = !mount_ids_.empty() || are_wake_ups_lost();
+    bool is_sync_due = listener_.wait_for_wake_up(is_active ? kActivitySampleIntervalS : heartbeat_interval_s, stop);
     const ProgressWatch watch("the synchronization of the drives");
     const double sync_age_s = get_monotonic_s() - synced_at_s_;
     is_sync_due |= context_.membership.has_orders() && sync_age_s >= kOrderPollIntervalS;
-    is_sync_due |= has_mounts_ && sync_age_s >= kMountPollIntervalS;
+    is_sync_due |= !mount_ids_.empty() && sync_age_s >= kMountPollIntervalS;
+    is_sync_due |= are_wake_ups_lost() && sync_age_s >= kFastPollIntervalS;
     catalog::ReportDrives report{.sender = context_.membership.get_registration()};
     for (const auto& [drive_id, worker] : workers_) {
       const catalog::DriveStatus status = worker.get_drive().get_status();
@@ -96,6 +110,7 @@ class RunningTapeServer final : public TapeServer {
       const catalog::DriveStatus status = worker.get_drive().get_status();
       if (status.sequence_number != synced_sequence_numbers_[drive_id]) request.statuses.push_back(status);
     }
+    const double started_at_s = get_monotonic_s();
     const Result<std::vector<catalog::MountOrder>> orders = context_.get_catalog().call(request);
     if (!orders) {
       spdlog::warn("cannot synchronize the drives, retrying: {}", orders.error().message);
@@ -103,7 +118,11 @@ class RunningTapeServer final : public TapeServer {
       return request_sync();
     }
     synced_at_s_ = get_monotonic_s();
-    has_mounts_ = !orders->empty();
+    std::set<MountId> mount_ids;
+    for (const catalog::MountOrder& order : *orders) mount_ids.insert(order.mount_id);
+    if (!std::ranges::includes(mount_ids_, mount_ids)) last_order_ = {sync_started_at_s_, synced_at_s_};
+    mount_ids_ = std::move(mount_ids);
+    sync_started_at_s_ = started_at_s;
     for (const catalog::DriveStatus& status : request.statuses) {
       synced_sequence_numbers_[status.drive_id] = status.sequence_number;
     }
@@ -152,8 +171,14 @@ class RunningTapeServer final : public TapeServer {
   buffer::ReplicaClient replicas_;
   std::stop_source shutdown_;
   catalog::WakeUps::Listener listener_{context_.membership.get_wake_ups(), catalog::WakeUp::mounts};
-  bool has_mounts_ = false;
+  // Of the last successful sync.
+  std::set<MountId> mount_ids_;
+  double sync_started_at_s_ = 0;
   double synced_at_s_ = 0;
+  struct {
+    double made_after_s = 0;
+    double received_at_s = 0;
+  } last_order_;
   std::map<DriveId, catalog::DriveActivity> reported_activities_;
   std::map<DriveId, int64_t> synced_sequence_numbers_;
   std::map<DriveId, DriveWorker> workers_;

@@ -100,8 +100,8 @@ def test_backward_clock_jump_does_not_postpone_the_reclaim_deadline(catalog):
     catalog.query("CREATE OR REPLACE FUNCTION get_time() RETURNS float8 LANGUAGE sql STABLE "
                   "RETURN date_part('epoch', statement_timestamp()) - 3600")
     catalog.require("lower_future_times", term=catalog.term, limit=10)
-    assert catalog.query("SELECT oldest_delete_at_s <= get_time(), verified_at_s <= get_time() FROM tapes "
-                         "WHERE dead_bytes > 0") == [(True, True)] * 2
+    assert catalog.query("SELECT oldest_delete_at_s <= get_time(), verified_at_s <= get_time(), "
+                         "last_purge_at_s <= get_time() FROM tapes WHERE dead_bytes > 0") == [(True, True, True)] * 2
 
 
 def test_file_larger_than_the_tape_blocks_no_other(catalog):

@@ -122,3 +122,15 @@ def test_impossible_deadline_raises_the_alarm_and_holds_buffer_space_back_from_i
         wait_until(lambda: any("its predicted finish is in" in alarm["message"] for alarm in get_status()["alarms"]))
         wait_until(lambda: get_ingest_available_bytes() == 18_000_000, description="the ingest floor")
     wait_until(lambda: not get_status()["alarms"] and get_ingest_available_bytes() == idle_bytes)
+
+
+@pytest.mark.settings(tapes=24, tape_capacity_bytes="8MB", buffer_capacity_bytes="10MB", reclaim_deadline_s=30,
+                      catalog_members=1)
+def test_deadline_holds_without_wake_ups_when_a_full_pool_repacks_one_tape_at_a_time(cluster):
+    contents = {f"/data/{index}": random.randbytes(500_000) for index in range(150)}  # Ten tapes of each pool's 12.
+    for path, content in contents.items():
+        wait_until(lambda: cluster.put(path, content).ok, description=f"PUT {path}")
+    cluster.evict(list(contents))
+    with cluster.arm_fault_point("catalog.drop_wake_up", "error"):
+        check_reclaim(cluster, contents, list(contents)[::8], 30)
+    cluster.check_audit()

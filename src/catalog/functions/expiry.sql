@@ -39,12 +39,14 @@ BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   UPDATE tapes SET oldest_delete_at_s = CASE WHEN oldest_delete_at_s > now_s THEN now_s ELSE oldest_delete_at_s END,
                    tail_since_s = CASE WHEN tail_since_s > now_s THEN now_s ELSE tail_since_s END,
+                   last_purge_at_s = CASE WHEN last_purge_at_s > now_s THEN now_s ELSE last_purge_at_s END,
+                   prefix_delete_at_s = CASE WHEN prefix_delete_at_s > now_s THEN now_s ELSE prefix_delete_at_s END,
                    verified_at_s = least(verified_at_s, now_s),
                    retry_at_s = CASE WHEN failed_at_s > now_s + 1 THEN NULL ELSE retry_at_s END,
                    failed_at_s = CASE WHEN failed_at_s > now_s + 1 THEN NULL ELSE failed_at_s END
   WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM tapes
-                             WHERE tape_id > 0 AND greatest(oldest_delete_at_s, tail_since_s, verified_at_s,
-                                                            failed_at_s) > now_s + 1
+                             WHERE tape_id > 0 AND greatest(oldest_delete_at_s, tail_since_s, last_purge_at_s,
+                                                            prefix_delete_at_s, verified_at_s, failed_at_s) > now_s + 1
                              LIMIT row_limit FOR UPDATE SKIP LOCKED));
   GET DIAGNOSTICS tape_count = ROW_COUNT;
   UPDATE archive_jobs SET retry_at_s = NULL
