@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "cli/local_files.h"
 #include "cli/stage.h"
 #include "cli/transfer.h"
 #include "cli/walk.h"
@@ -46,10 +47,7 @@ fs::path get_partial_path(const fs::path& local_path, const RemoteFile& remote) 
 Status download_file(client::Client& client, const RemoteFile& remote, const fs::path& local_path,
                      const client::CallOptions& options, const std::function<void(int64_t)>& set_offset) {
   const fs::path partial_path = get_partial_path(local_path, remote);
-  const File file = FTA_TRY(mark_as_local(File::open(partial_path, O_RDWR | O_CREAT | O_NOFOLLOW, 0666)));
-  if (!FTA_TRY(mark_as_local(file.try_lock()))) {
-    return make_error(ErrorCode::already_exists, "another `fta get` is writing {}", local_path.string());
-  }
+  const File file = FTA_TRY(open_partial_file(partial_path, local_path));
   int64_t written_bytes = FTA_TRY(mark_as_local(file.get_size()));
   // At least the last byte comes from the server, which confirms that the file still exists.
   client::Download download{.path = remote.path,
@@ -155,14 +153,6 @@ class TreeDownload {
   std::mutex mutex_;
   std::vector<std::string> offline_paths_;
 };
-
-Status create_local_directory(const fs::path& directory) {
-  std::error_code error;
-  if (!directory.empty()) fs::create_directories(directory, error);
-  if (error)
-    return make_error(ErrorCode::invalid_argument, "create directory {}: {}", directory.string(), error.message());
-  return {};
-}
 
 }  // namespace
 

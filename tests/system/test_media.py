@@ -221,6 +221,40 @@ def test_deleted_lists_and_replaced_files_are_extracted(cluster, tmp_path):
     assert read_tree(tmp_path) == {path: contents[path] for path in ("/a/0", "/b/1", "/a/2")}
 
 
+def test_repeated_extraction_duplicates_and_overwrites_nothing(cluster, tmp_path):
+    contents = write_files(cluster, "/data", 3, 700_000) | write_files(cluster, "/data/empty", 1, 0)
+    cluster.wait_until_archived(list(contents)[:3])
+    cluster.run_fta("rm", "-r", "/data")
+    delete_id = get_delete_id(cluster, "/data")
+    file_ids = {file["path"]: file["file_id"] for file in cluster.run_fta_json("deleted-files", delete_id)}
+    other_content = contents["/data/0"][:-1] + bytes([contents["/data/0"][-1] ^ 1])
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/0").write_bytes(other_content)
+    (tmp_path / "data/1").symlink_to("absent")
+    expected = contents | {f"{path}.{file_ids[path]}": contents[path] for path in ("/data/0", "/data/1")}
+    expected["/data/0"] = other_content
+    del expected["/data/1"]
+    for _ in range(3):
+        cluster.run_fta("deleted-files", delete_id, "--extract", tmp_path)
+        assert read_tree(tmp_path) == expected and (tmp_path / "data/1").is_symlink()
+
+
+def test_deleted_files_are_extracted_from_a_tape_that_was_retired_without_an_erase(cluster, tmp_path):
+    contents = write_files(cluster, "/data", 3)
+    evict_files(cluster, list(contents))
+    tapes = {copy.tape for path in contents for copy in get_copies(cluster, path)}
+    cluster.run_fta("rm", "-r", "/data")
+    delete_id = get_delete_id(cluster, "/data")
+    listed = cluster.run_fta_json("deleted-files", delete_id)
+    cluster.run_fta("tape", "disable", *tapes)
+    retire_tapes(cluster, *tapes)
+    assert cluster.run_fta_json("deleted-files", delete_id) == listed
+    cluster.run_fta("deleted-files", delete_id, "--extract", tmp_path)
+    assert read_tree(tmp_path) == contents
+    cluster.run_fta("tape", "remove", *tapes)
+    assert [file["copies"] for file in cluster.run_fta_json("deleted-files", delete_id)] == [[]] * 3
+
+
 @pytest.mark.settings(tapes=10)
 def test_short_pool_overwrites_deleted_files_in_their_grace_period(cluster):
     for directory in ("/first", "/second"):

@@ -57,7 +57,8 @@ BEGIN
   tape_ids := ARRAY(SELECT tape_id FROM tapes
                     WHERE tape_id = ANY (tape_ids) AND is_retired AND NOT is_repacking FOR UPDATE SKIP LOCKED);
   PERFORM start_repack(id) FROM unnest(tape_ids) id;
-  UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, tail_since_s = NULL
+  UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, tail_since_s = NULL,
+                   unerased_delete_at_s = least(unerased_delete_at_s, oldest_delete_at_s)
   WHERE has_any_key(tape_id, tape_ids) AND is_scratch AND is_disabled;
   UPDATE tapes SET is_retirement_complete = true
   WHERE has_any_key(tape_id, tape_ids) AND is_erased(tapes)

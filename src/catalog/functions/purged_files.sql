@@ -31,7 +31,8 @@ BEGIN
 END $$;
 
 -- The files of `batch` that `entry` of the log deleted. Joins of arrays have no index, so they need hash joins. A tape
--- still has a copy if its oldest unreclaimed delete is no later than the batch's.
+-- still has a copy if its oldest unreclaimed delete is no later than the batch's. That includes the deletes that a
+-- retirement left on it, unless it has been labelled since.
 CREATE FUNCTION describe_purged_files(batch purged_copies, entry delete_log) RETURNS jsonb[] LANGUAGE plpgsql STABLE
 SET enable_hashjoin = on AS $$
 DECLARE named purged_names := (SELECT purged_names FROM purged_names WHERE has_key(batch_id, batch.batch_id));
@@ -48,7 +49,9 @@ BEGIN
       SELECT file_id, jsonb_agg(jsonb_build_object('tape', name, 'position', position) ORDER BY name) copies
       FROM unnest(batch.segment_file_ids, batch.tape_ids, batch.positions) segment (file_id, id, position),
            LATERAL (SELECT * FROM tapes WHERE tape_id = id LIMIT 1) tape
-      WHERE oldest_delete_at_s <= batch.deleted_at_s AND coalesce(position < intact_length, true) GROUP BY file_id)
+      WHERE least(oldest_delete_at_s, CASE end_position WHEN 0 THEN unerased_delete_at_s END) <= batch.deleted_at_s
+            AND coalesce(position < intact_length, true) AND NOT is_removed
+      GROUP BY file_id)
     SELECT jsonb_build_object('file_id', file_id, 'path', path, 'size', size, 'copies', copies)
     FROM unnest(batch.file_ids, batch.sizes) file (file_id, size) JOIN paths USING (file_id)
          LEFT JOIN copies USING (file_id)

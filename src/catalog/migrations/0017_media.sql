@@ -58,7 +58,8 @@ ALTER TABLE libraries ADD is_removed boolean NOT NULL DEFAULT false;
 ALTER TABLE storage_classes ADD is_removed boolean NOT NULL DEFAULT false;
 
 -- Deleted files; see purged_files.sql.
-ALTER TABLE tapes ADD last_purge_at_s float8;
+ALTER TABLE tapes ADD last_purge_at_s float8,
+                  ADD unerased_delete_at_s float8;  -- The oldest_delete_at_s of a tape that retired without an erase.
 ALTER TABLE delete_log ADD entry_ids bigint[] COMPRESSION lz4;  -- Parallel to paths.
 
 -- Each row is one batch of the purge, as parallel arrays. batch_id is its lowest entry id.

@@ -1,0 +1,14 @@
+// The local side of a download or an extraction.
+#pragma once
+
+#include "common/file.h"
+
+namespace fta::cli {
+
+// Also creates the ancestors. An empty `directory` is the working directory.
+Status create_local_directory(const std::filesystem::path& directory);
+
+// Opens or creates the file that will be renamed to `local_path`, and locks it against other commands.
+Result<File> open_partial_file(const std::filesystem::path& partial_path, const std::filesystem::path& local_path);
+
+}  // namespace fta::cli
