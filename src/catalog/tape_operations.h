@@ -316,6 +316,19 @@ struct ReportTapeTail {
   FTA_FIELDS(ReportTapeTail, tape_id, generation, end_of_data)
 };
 
+struct CheckedTape {
+  TapeInfo tape;          // Without is_disputed.
+  bool is_stale = false;  // Damage to the catalog hides, or can hide, a later end of data than that of `tape`.
+  FTA_FIELDS(CheckedTape, tape, is_stale)
+};
+
+// For a cartridge that is ahead of its record. Disputes the tape if the catalog's records of it disagree (R10).
+struct CheckTapeRecords {
+  FTA_OPERATION(check_tape_records, single, CheckedTape)
+  TapeId tape_id;
+  FTA_FIELDS(CheckTapeRecords, tape_id)
+};
+
 // One page in id order: of one library, of one tape, or of all.
 struct ListTapes {
   FTA_OPERATION(list_tapes, bulk, std::vector<TapeInfo>)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/fault_point.h"
+#include "tape/library_audit.h"
 #include "tape/sessions.h"
 #include "tape/tape_check.h"
 
@@ -33,8 +34,9 @@ Status admit_tape(Mount& mount, bool will_write) {
   const catalog::TapeInfo& tape = mount.mounted.tape;
   const TapeFinding finding =
       FTA_TRY(check_tape(mount.drive, mount.context.config.cluster_id, mount.mounted, will_write));
-  if (finding.kind == Kind::catalog_conflict) mount.context.membership.halt_cluster(finding.detail);
-  if (tape.is_disputed) {
+  const bool has_conflict = finding.kind == Kind::catalog_conflict;
+  if (has_conflict) FTA_TRY(resolve_catalog_conflict(mount.context, tape.tape_id, finding));
+  if (tape.is_disputed || has_conflict) {
     // The cartridge memory stays as it is, for the comparison with whichever record turns out to be right.
     return will_write ? make_error(ErrorCode::fenced, "the records of tape {} are disputed", tape.name) : Status{};
   }

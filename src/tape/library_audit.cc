@@ -67,7 +67,9 @@ Result<TapeFinding> inspect_cartridge(node::NodeContext& context, const LibraryC
   if (!is_lost && !find_conflict(tape)) return TapeFinding{};
 
   const TapeInfo current = FTA_TRY(refresh_tape(context.get_catalog(), tape));
-  if (auto conflict = find_conflict(current)) return TapeFinding{TapeFinding::Kind::catalog_conflict, *conflict};
+  if (auto conflict = find_conflict(current)) {
+    return TapeFinding{TapeFinding::Kind::catalog_conflict, *conflict, 0, *memory};
+  }
   const int64_t intact_length = get_intact_length(size, memory, tape);
   if (!is_lost || current.generation != tape.generation || current.intact_length.value_or(INT64_MAX) <= intact_length) {
     return TapeFinding{};
@@ -147,10 +149,22 @@ class LibraryAudit {
 
 }  // namespace
 
+Status resolve_catalog_conflict(node::NodeContext& context, TapeId tape_id, const TapeFinding& conflict) {
+  if (conflict.seen.label.cluster_id != context.config.cluster_id) context.membership.halt_cluster(conflict.detail);
+  const auto [tape, is_stale] = FTA_TRY(context.get_catalog().call(catalog::CheckTapeRecords{tape_id}));
+  if (!is_stale && find_catalog_conflict(conflict.seen, context.config.cluster_id, tape)) {
+    context.membership.halt_cluster(conflict.detail);
+  }
+  spdlog::error("the records of tape {} are damaged, so it is only read: {}", tape.name, conflict.detail);
+  return {};
+}
+
 Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
   return visit_tapes(context.get_catalog(), library, [&](const TapeInfo& tape) -> Status {
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context, library, tape));
-    if (finding.kind == TapeFinding::Kind::catalog_conflict) context.membership.halt_cluster(finding.detail);
+    if (finding.kind == TapeFinding::Kind::catalog_conflict) {
+      return resolve_catalog_conflict(context, tape.tape_id, finding);
+    }
     if (finding.kind == TapeFinding::Kind::consistent) return report_tail(context.get_catalog(), library, tape);
     spdlog::error("tape {} has lost data: {}", tape.name, finding.detail);
     FTA_TRY(context.get_catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length}));

@@ -3,10 +3,15 @@
 
 #include "common/audit.h"
 #include "node/context.h"
+#include "tape/tape_check.h"
 
 namespace fta::tape {
 
-// Reports missing and short tapes to the catalog (R8), and halts the cluster if a cartridge is ahead of it (R7).
+// Halts the cluster (R7), unless damage to the records of this one tape explains `conflict` (R10). The caller must then
+// treat the tape as disputed.
+Status resolve_catalog_conflict(node::NodeContext& context, TapeId tape_id, const TapeFinding& conflict);
+
+// Reports missing and short tapes to the catalog (R8), and resolves the conflict of each cartridge that is ahead of it.
 Status scan_library(node::NodeContext& context, const LibraryConfig& library);
 
 // Changes nothing. Covers the whole library, so any one of its servers can be asked. Fails with `cancelled` after

@@ -21,7 +21,7 @@ Result<TapeFinding> check_label(Drive& drive, const Label& expected, const catal
     return is_label_recorded ? TapeFinding{Kind::unreadable, "label: " + label.error().message} : TapeFinding{};
   }
   if (auto conflict = find_catalog_conflict({*label, 0}, expected.cluster_id, tape)) {
-    return TapeFinding{Kind::catalog_conflict, *conflict};
+    return TapeFinding{Kind::catalog_conflict, *conflict, 0, {*label, 0}};
   }
   if (label->tape_id != tape.tape_id) {
     return TapeFinding{Kind::other_tape, fmt::format("the label has tape id {}", label->tape_id)};
@@ -91,7 +91,7 @@ Result<TapeFinding> check_tape(Drive& drive, const std::string& cluster_id, cons
   const catalog::TapeInfo& tape = mounted.tape;
   const std::optional<CartridgeMemory> memory = drive.get_device().read_memory();
   if (auto conflict = memory ? find_catalog_conflict(*memory, cluster_id, tape) : std::nullopt) {
-    return TapeFinding{Kind::catalog_conflict, *conflict};
+    return TapeFinding{Kind::catalog_conflict, *conflict, 0, *memory};
   }
   TapeFinding finding = FTA_TRY(check_label(drive, {cluster_id, tape.tape_id, tape.get_label_generation()}, tape));
   if (finding.kind != Kind::consistent) return finding;

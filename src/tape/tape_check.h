@@ -20,7 +20,7 @@ int64_t get_intact_length(int64_t limit, const std::optional<CartridgeMemory>& m
 struct TapeFinding {
   enum class Kind {
     consistent,
-    catalog_conflict,  // Halt the cluster.
+    catalog_conflict,  // See resolve_catalog_conflict.
     other_tape,        // The cartridge must not be overwritten, and it does not hold this tape's files.
     loss,              // The data after intact_length is gone.
     unreadable,        // As loss, unless the drive is what corrupts the data.
@@ -28,6 +28,7 @@ struct TapeFinding {
   Kind kind = Kind::consistent;
   std::string detail;
   int64_t intact_length = 0;
+  CartridgeMemory seen;  // For catalog_conflict: what the memory or the label says.
 };
 
 // Checks the cartridge memory, the label, the length and, if `will_write`, the last trailer. Does not read again what

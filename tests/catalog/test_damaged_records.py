@@ -220,6 +220,7 @@ def test_reclaim_after_a_hidden_batch_keeps_the_end_of_data_for_the_drive_to_che
     catalog.put("/hidden")
     mount = catalog.mount(1, "write")
     with clone_with_hidden_call(catalog, "record_segments", catalog.write_jobs(mount)) as clone:
+        clone.query("VACUUM FREEZE tape_ends")  # Otherwise its row shows the hidden commit, and the tape is disputed.
         clone.unmount(mount)
         clone.delete("/deleted")
         clone.maintain()

@@ -109,6 +109,30 @@ def test_member_with_a_page_from_before_a_move_does_not_erase_the_moved_files(ar
     check_files(archive, {path.removeprefix("/incoming"): content for path, content in contents.items()})
 
 
+@pytest.mark.settings(library_scan_interval_s=1)
+def test_stale_page_of_tapes_on_all_members_is_restored_without_a_halt(archive):
+    contents = write_files(archive, "/first", 5)
+    archive.wait_until_archived(list(contents))
+    archive.wait_until_redundant()
+    archive.query_as_superuser("VACUUM FREEZE")
+    archive.write_checkpoints(archive.wait_for_leader("catalog"))
+    stale_content = archive.get_member().list_table_pages("tapes", "live_file_count > 0")[0].read()
+    contents |= write_files(archive, "/second", 5)
+    archive.evict(list(contents))
+    wait_until(lambda: not archive.query_catalog("TABLE mounts"), description="the end of the mounts")
+    pages = [archive.get_member(name).list_table_pages("tapes", "live_file_count > 0")[0] for name in MEMBERS]
+    for name in MEMBERS:
+        archive.write_checkpoints(name)
+    archive.kill_all()
+    for page in pages:
+        page.write(stale_content)
+    archive.start(*MEMBERS)
+    wait_until(lambda: any("restored the stale row" in archive.read_log(name) for name in MEMBERS))
+    wait_until(lambda: not archive.query_catalog("SELECT 1 FROM tapes WHERE is_repacking"), description="the repacks")
+    assert all(node["pid"] for node in archive.get_nodes("tape", True))
+    check_files(archive, contents)
+
+
 def test_member_with_a_cleared_commit_bit_is_cloned_before_it_leads(catalog):
     name = catalog.get_roles()[2]
     fill_probe_table(catalog)

@@ -138,15 +138,16 @@ END $$;
 
 CREATE FUNCTION reclaim_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
+  disputed_ids int[] := ARRAY(SELECT tape_id FROM disputed_tapes WHERE source = '');
   tape_ids int[];
   reclaimed_count int;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
+  IF disputed_ids <> '{}' THEN PERFORM restore_stale_tapes(disputed_ids); END IF;
   tape_ids := ARRAY(SELECT tape_id FROM tapes
                     WHERE is_repacking OR intact_length IS NOT NULL OR (live_file_count = 0 AND NOT is_scratch)
                           OR (is_retired AND CASE WHEN is_erased(tapes) THEN NOT is_retirement_complete
-                                                  ELSE is_disabled OR NOT is_scratch END)
-                    UNION ALL SELECT tape_id FROM disputed_tapes WHERE source = '');
+                                                  ELSE is_disabled OR NOT is_scratch END)) || disputed_ids;
   IF tape_ids = '{}' THEN RETURN make_item_count(0); END IF;
   PERFORM check_tape_agreement(tape_ids), advance_retired_tapes(tape_ids);
   tape_ids := ARRAY(SELECT tape_id FROM tapes

@@ -1,5 +1,5 @@
--- R10: a tape is overwritten, truncated or reused only while its row agrees with its segments. The drive then compares
--- the row with the cartridge memory, which also shows a transaction that has vanished from both tables.
+-- R10: a tape is overwritten, truncated or reused only while its row agrees with its segments and with tape_ends. The
+-- drive then compares the row with the cartridge memory, which also shows a transaction that all three have lost.
 
 CREATE FUNCTION get_last_segment(id int) RETURNS segments LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
 BEGIN
@@ -13,6 +13,7 @@ RETURN CASE WHEN (tape).is_repacking THEN (tape).repack_position ELSE (tape).int
 CREATE FUNCTION agrees_with_segments(tape tapes) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE last_end_position bigint := (SELECT position + length FROM get_last_segment(tape.tape_id));
 BEGIN
+  IF is_tape_stale(tape) THEN RETURN false; END IF;
   IF last_end_position IS NULL THEN RETURN tape.live_file_count = 0; END IF;
   IF last_end_position > tape.end_position THEN RETURN false; END IF;
   -- A truncation discards all that follows the last segment, so none may be missing.
@@ -31,4 +32,14 @@ BEGIN
   DELETE FROM disputed_tapes
   WHERE source = '' AND bypass_index(tape_id) = ANY (tape_ids) AND tape_id <> ALL (disagreeing_ids);
   INSERT INTO disputed_tapes SELECT unnest(disagreeing_ids), 0, '' ON CONFLICT DO NOTHING;
+END $$;
+
+-- See CheckTapeRecords in tape_operations.h.
+CREATE FUNCTION check_tape_records(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE id int := request->>'tape_id';
+BEGIN
+  PERFORM check_tape_agreement(ARRAY[id]);
+  RETURN coalesce((SELECT jsonb_build_object('tape', tapes, 'is_stale', is_tape_stale(tapes) OR has_hidden_commits())
+                   FROM tapes WHERE has_key(tape_id, id) LIMIT 1),
+                  make_error('not_found', format('tape %s has no row', id)));
 END $$;

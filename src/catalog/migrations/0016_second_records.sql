@@ -12,3 +12,9 @@ ALTER TABLE issued_file_ids SET (autovacuum_freeze_min_age = 0, autovacuum_freez
 -- The first page of pg_xact on which a row of those two tables can depend. Unlike a row, a sequence depends on none.
 CREATE SEQUENCE first_unfrozen_xact_page MINVALUE 0;
 SELECT setval('first_unfrozen_xact_page', txid_current() / 32768);
+
+-- The second record of where each tape's data ends (R10); see stale_tapes.sql. The index is not unique, because an
+-- entry that outlives a lost page would conflict with an unrelated row.
+CREATE TABLE tape_ends WITH (fillfactor = 50, vacuum_truncate = off) AS
+SELECT tape_id, generation, end_position, last_file_id, truncated_lengths, past_end_positions FROM tapes;
+CREATE INDEX ON tape_ends (tape_id);
