@@ -43,3 +43,17 @@ kept at a load average of about 50. Three runs each, so these are lower bounds a
 
 `put` mostly waits for the servers. `get` spends its time in the kernel, receiving and writing on one thread, which caps
 one file near 1 GB/s; overlapping the two, or direct I/O, has not been tried.
+
+## A gateway's machine loses power
+
+The first run that destroyed machines had PUTs of 69 and 74 s and a GET of 77 s, where the median was 11 s. A machine without
+power sends no reset, so a transfer through its gateway waited the whole 60 s. Killed and paused processes had not shown it.
+
+| Option | Outcome |
+|---|---|
+| A shorter attempt timeout | Repeats a 10 GB upload whenever a failover or a slow sync delays its response |
+| `TCP_USER_TIMEOUT` | Not tried. Linux also applies it to a zero window, and so to a gateway that is only waiting for a disk |
+| **Keepalive probes, and `TCP_INFO` while a call waits** | Tells a silent machine from a slow process |
+
+The limit is 8 s, and only with several endpoints: with one, there is nowhere else to go. In the next run, an upload resumed
+on another gateway 11 s after its last byte to a destroyed machine.

@@ -28,6 +28,7 @@ struct ClientOptions {
   double timeout_s = 300;  // How long a call goes on retrying without progress.
   double attempt_timeout_s =
       60;  // How long an attempt waits for an unresponsive node; above the server's catalog_wait_s.
+  double silence_timeout_s = 8;  // How long it waits for a machine that is off, if there is another endpoint.
 };
 
 // The endpoints and the admin token in `directory`/cluster.json.

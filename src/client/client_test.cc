@@ -2,9 +2,13 @@
 #include "client/client.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <netinet/in.h>
 
+#include <filesystem>
 #include <mutex>
 
+#include "common/clock.h"
 #include "http/server.h"
 
 namespace fta::client {
@@ -35,11 +39,25 @@ http::Handler store_content(const std::string& suffix = "") {
   };
 }
 
+// Makes this process's sockets on `port` drop every packet, like a machine without power.
+void drop_packets(int port) {
+  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &instruction};
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) != 0) continue;
+    if (address.sin_family != AF_INET || ntohs(address.sin_port) != port) continue;
+    ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  }
+}
+
 class ClientTest : public testing::Test {
  protected:
   // Request N is answered by script_[N], whichever of the two servers receives it.
   ClientTest() {
-    ClientOptions options{.token = "secret"};
+    ClientOptions options{.token = "secret", .silence_timeout_s = 1};
     for (auto& server : servers_) {
       server = http::Server::start({}, [this](http::Exchange& exchange) {
                  return take_handler(exchange.get_request())(exchange);
@@ -101,6 +119,60 @@ TEST_F(ClientTest, UploadRetriesOnAnotherNodeUnderOneKey) {
   const auto keys = get_header_values("Idempotency-Key");
   EXPECT_THAT(keys, testing::AllOf(testing::SizeIs(3), testing::Each(keys[0]), testing::Each(testing::SizeIs(32))));
   EXPECT_NE(get_header_values("Host")[0], get_header_values("Host")[1]);
+}
+
+class SilentServerTest : public ClientTest {
+ protected:
+  static constexpr double kStallS = 6;
+
+  // Runs `before_stall`, and `after_stall` once kStallS have passed or the test has ended.
+  http::Handler stall_between(const http::Handler& before_stall, const http::Handler& after_stall) {
+    return [=, stop = stop_.get_token()](http::Exchange& exchange) -> Status {
+      FTA_TRY(before_stall(exchange));
+      sleep_for(kStallS, stop);
+      return after_stall(exchange);
+    };
+  }
+
+  // The first attempt's machine loses power after `handler`. The second attempt must not wait for it.
+  void expect_early_retry(const http::Handler& handler) {
+    const auto lose_power = [&](http::Exchange& exchange) -> Status {
+      FTA_TRY(handler(exchange));
+      const std::string host(exchange.get_request().headers.get("Host"));
+      drop_packets(std::stoi(host.substr(host.find(':') + 1)));
+      return {};
+    };
+    script_ = {stall_between(lose_power, answer_with_error(ErrorCode::unavailable)), store_content()};
+    const double start_s = get_monotonic_s();
+    EXPECT_TRUE(upload_text());
+    EXPECT_LT(get_monotonic_s() - start_s, kStallS);
+  }
+
+  void TearDown() override { stop_.request_stop(); }
+
+  std::stop_source stop_;
+};
+
+Status read_one_byte(http::Exchange& exchange) {
+  std::array<char, 1> byte{};
+  FTA_TRY(exchange.read_some(byte));
+  return {};
+}
+
+TEST_F(SilentServerTest, UploadLeavesAMachineThatLosesPowerDuringTheBody) { expect_early_retry(read_one_byte); }
+
+TEST_F(SilentServerTest, UploadLeavesAMachineThatLosesPowerBeforeItsResponse) {
+  expect_early_retry([](http::Exchange& exchange) -> Status {
+    FTA_TRY(exchange.read_body());
+    sleep_for(0.1);  // Lets the kernel acknowledge the last bytes.
+    return {};
+  });
+}
+
+TEST_F(SilentServerTest, UploadWaitsForAProcessThatDoesNotRead) {
+  script_ = {stall_between(read_one_byte, answer_with_error(ErrorCode::permission_denied))};
+  EXPECT_EQ(upload_text().error().code, ErrorCode::permission_denied);
+  EXPECT_EQ(get_header_values("Host").size(), 1);
 }
 
 TEST_F(ClientTest, UploadDetectsAnotherStoredChecksum) {

@@ -34,7 +34,10 @@ bool Attempt::follow_redirect(const http::Response& response) {
 
 Transport::Transport(ClientOptions options)
     : options_(std::move(options)),
-      http_client_({.io_timeout_s = options_.attempt_timeout_s, .tls_ca_file = options_.ca_file}),
+      http_client_({.io_timeout_s = options_.attempt_timeout_s,
+                    .silence_timeout_s =
+                        options_.endpoints.size() > 1 ? std::optional(options_.silence_timeout_s) : std::nullopt,
+                    .tls_ca_file = options_.ca_file}),
       next_endpoint_index_(draw_fraction() * options_.endpoints.size()),
       shared_endpoint_index_(next_endpoint_index_.load()),
       avoided_until_s_(options_.endpoints.size()) {

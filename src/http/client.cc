@@ -52,6 +52,7 @@ class ConnectionPool {
 
   Result<std::unique_ptr<Connection>> create_connection(const Url& url, double timeout_s, const std::stop_token& stop) {
     auto socket = FTA_TRY(Socket::connect(url.host, url.port, std::min(timeout_s, options_.connect_timeout_s), stop));
+    if (options_.silence_timeout_s) socket->set_silence_timeout(*options_.silence_timeout_s);
     if (url.is_tls) {
       std::call_once(tls_once_, [&] { tls_context_ = create_client_tls_context(options_.tls_ca_file); });
       socket->set_timeout(timeout_s);

@@ -12,9 +12,10 @@ namespace fta::http {
 
 struct ClientOptions {
   double connect_timeout_s = 3;
-  double io_timeout_s = 60;  // Without progress.
-  std::string bearer_token;  // Sent with each request that has no Authorization header.
-  std::string tls_ca_file;   // A PEM file or a directory. Empty for the system's authorities.
+  double io_timeout_s = 60;                 // Without progress.
+  std::optional<double> silence_timeout_s;  // Without even a TCP acknowledgment from the server's machine.
+  std::string bearer_token;                 // Sent with each request that has no Authorization header.
+  std::string tls_ca_file;                  // A PEM file or a directory. Empty for the system's authorities.
   size_t max_idle_connections_per_host = 512;
 };
 

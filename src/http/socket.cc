@@ -45,6 +45,17 @@ int get_unacknowledged_bytes(int descriptor) {
   return ioctl(descriptor, SIOCOUTQ, &byte_count) == 0 ? byte_count : 0;
 }
 
+// The time since the peer's last segment, or 0 unless a retransmission or two probes have gone unanswered since then.
+double get_silence_s(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0;
+  const uint32_t silence_ms = std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv);
+  const bool is_unanswered =
+      info.tcpi_probes >= 2 || (info.tcpi_retransmits > 0 && info.tcpi_last_data_sent < silence_ms);
+  return is_unanswered ? silence_ms / 1000.0 : 0;
+}
+
 Result<AddressList> resolve_host(const std::string& host, int port) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* addresses = nullptr;
@@ -163,6 +174,16 @@ void Socket::set_timeout(double timeout_s, double total_s) {
   deadline_s_ = get_monotonic_s() + total_s;
 }
 
+void Socket::set_silence_timeout(double timeout_s) {
+  constexpr int kProbesPerTimeout = 4;
+  silence_timeout_s_ = timeout_s;
+  const int interval_s = std::max(1, static_cast<int>(timeout_s / kProbesPerTimeout));
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+    setsockopt(descriptor_, IPPROTO_TCP, option, &interval_s, sizeof interval_s);
+  }
+  enable_option(descriptor_, SOL_SOCKET, SO_KEEPALIVE);
+}
+
 void Socket::set_stop_token(const std::stop_token& stop) {
   stop_callback_.reset();
   stop_ = stop;
@@ -242,11 +263,16 @@ Status Socket::wait_for(short events, std::string_view operation) const {
   double now_s = get_monotonic_s();
   double expiry_s = std::min(now_s + timeout_s_, deadline_s_);
   do {
-    const double wait_ms = std::ceil(1000 * std::min(timeout_s_ / kSamplesPerTimeout, expiry_s - now_s));
+    const double interval_s = std::min(timeout_s_, silence_timeout_s_) / kSamplesPerTimeout;
+    const double wait_ms = std::ceil(1000 * std::min(interval_s, expiry_s - now_s));
     pollfd request{descriptor_, events, 0};
     const int ready_count = poll(&request, 1, static_cast<int>(std::clamp<double>(wait_ms, 0, INT_MAX)));
     if ((ready_count < 0 && errno != EINTR) || stop_.stop_requested()) return make_failure(operation, describe_errno());
     if (ready_count > 0) return {};
+    if (get_silence_s(descriptor_) > silence_timeout_s_) {
+      return make_error(ErrorCode::timeout, "{} {}: the machine has been silent for {:.3g} s", operation, peer_name_,
+                        silence_timeout_s_);
+    }
     now_s = get_monotonic_s();
     const int queued_bytes = get_unacknowledged_bytes(descriptor_);
     if (queued_bytes < previous_bytes || (queued_bytes > 0 && is_reader_alive_ && is_reader_alive_())) {

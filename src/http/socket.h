@@ -37,6 +37,10 @@ class Socket {
   // Each later wait ends after `timeout_s` without progress, and none goes beyond `total_s` from now. The peer's
   // acknowledgment of sent bytes is progress.
   void set_timeout(double timeout_s, double total_s = std::numeric_limits<double>::infinity());
+  // Ends later waits once the peer's kernel has answered nothing for `timeout_s`, as after a power loss. A process that
+  // is paused or does not read is not silent. That is why TCP_USER_TIMEOUT, which also limits a zero window, is not
+  // used.
+  void set_silence_timeout(double timeout_s);
   // While sent bytes are unacknowledged, `is_alive` returning true counts as progress too.
   void set_reader_liveness_check(std::function<bool()> is_alive) { is_reader_alive_ = std::move(is_alive); }
   // Shuts the socket down when `stop` is requested. Replaces the previous token.
@@ -66,6 +70,7 @@ class Socket {
   SSL* tls_ = nullptr;
   double timeout_s_ = std::numeric_limits<double>::infinity();
   double deadline_s_ = std::numeric_limits<double>::infinity();
+  double silence_timeout_s_ = std::numeric_limits<double>::infinity();
   std::function<bool()> is_reader_alive_;
   std::stop_token stop_;
   std::optional<std::stop_callback<std::function<void()>>> stop_callback_;
