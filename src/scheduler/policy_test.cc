@@ -535,6 +535,23 @@ TEST_F(PolicyTest, MigrationReadsYieldToARepackThatIsDue) {
   EXPECT_THAT(decide_tapes(MountKind::read), ElementsAre(tape.tape_id));
 }
 
+TEST_F(PolicyTest, SmallBufferLimitsRepackReadsByTheLengthOfTheirQueues) {
+  add_drives(40);
+  add_scratch_tapes(200);
+  buffer.capacity_bytes = 10 * kDriveSecondBytes;  // Repack's share is less than one drive reads in a cycle.
+  for (int index = 0; index < 10; ++index) {
+    catalog::TapeInfo& tape = add_written_tape();
+    delete_bytes(tape, 0.5, 0.5 * settings.reclaim_deadline_s);
+    tape.is_repacking = true;
+    tape.live_bytes = kDriveSecondBytes / 100;
+    QueueSummary& queue = add_queue(catalog::QueueKind::recall, tape.tape_id.value, "", 1);
+    queue.byte_count = queue.min_file_bytes = queue.max_file_bytes = tape.live_bytes;
+  }
+  EXPECT_THAT(decide_tapes(MountKind::read), SizeIs(10));
+  for (QueueSummary& queue : view.queues) queue.byte_count = 20 * kDriveSecondBytes;
+  EXPECT_THAT(decide_tapes(MountKind::read), SizeIs(1));
+}
+
 TEST_F(PolicyTest, VerifiesAfterTheIntervalAndYieldsToUsers) {
   add_drives(1);
   const TapeId tape_id = add_written_tape().tape_id;

@@ -45,6 +45,21 @@ double get_buffer_time_s(const ClusterState& state, const TapeState& tape) {
          std::min<double>(tape.live_file_count, tape.live_bytes / get_repack_buffer_bytes(state));
 }
 
+// Like get_repack_read_bytes, for each tape with repack reads, in descending order. A drive that reads short queues
+// spends most of its time on mounts, and fills less.
+std::vector<double> list_queued_read_bytes(const ClusterState& state) {
+  std::vector<double> byte_counts;
+  for (const auto& [tape_id, queues] : state.recall_queues) {
+    if (std::ranges::none_of(queues, [](const QueueSummary& queue) { return queue.user.empty(); })) continue;
+    double byte_count = 0;
+    for (const QueueSummary& queue : queues) byte_count += queue.byte_count;
+    const double mount_count = get_residence_s(state) / (state.model.cycle_s + state.model.get_transfer_s(byte_count));
+    byte_counts.push_back(std::min(get_repack_read_bytes(state), std::max(1.0, mount_count) * byte_count));
+  }
+  std::ranges::sort(byte_counts, std::greater{});
+  return byte_counts;
+}
+
 double count_concurrent_repacks(const PoolSpace& space, const TapeState& tape) {
   const int64_t usable_bytes = space.free_bytes - space.max_capacity_bytes;  // See RepackStarter::try_start.
   return std::max(1.0, 1.0 * usable_bytes / std::max<int64_t>(1, get_live_length(tape)));
@@ -197,8 +212,17 @@ double get_repack_read_bytes(const ClusterState& state) {
 }
 
 int get_max_repack_read_count(const ClusterState& state) {
-  return std::ceil(
-      std::min(state.usable_drive_count / 2.0, get_repack_buffer_bytes(state) / get_repack_read_bytes(state)));
+  const double max_count = state.usable_drive_count / 2.0;
+  const double long_read_bytes = get_repack_read_bytes(state);
+  double free_bytes = get_repack_buffer_bytes(state);
+  if (free_bytes >= max_count * long_read_bytes) return std::ceil(max_count);
+  double count = 0;
+  for (const double read_bytes : list_queued_read_bytes(state)) {
+    if (free_bytes <= read_bytes) return std::ceil(std::min(max_count, count + 1));
+    free_bytes -= read_bytes;
+    ++count;
+  }
+  return std::ceil(std::min(max_count, count + free_bytes / long_read_bytes));
 }
 
 std::vector<ReclaimTask> forecast_reclaim(const ClusterState& state, const std::map<PoolId, PoolSpace>& spaces) {

@@ -60,7 +60,7 @@ double get_queued_rewrite_s(const ClusterState& state, const PoolState& pool);
 double get_repack_read_bytes(const ClusterState& state);
 
 // The most repack reads that the buffer and the writing drives can serve. More would fill the buffer, lose their drives
-// to writers, and be mounted again once the buffer is empty.
+// to writers, and be mounted again once the buffer is empty. It assumes that the longest queues are read together.
 int get_max_repack_read_count(const ClusterState& state);
 
 }  // namespace fta::scheduler
