@@ -37,5 +37,28 @@ One transaction writes both records, so one such page hides both. None of the re
 `request_outcomes` is deliberately not frozen early. A vacuum on the damaged primary would remove its hidden rows from the intact
 standbys too.
 
+## One cleared bit
+
+The check of each page's last commit misses a single bit, which hid both records until the key was frozen.
+
+| Option | Outcome |
+|---|---|
+| Compare every unfrozen transaction before each change | Not built: up to 130,000 lookups a request while a long snapshot delays the freeze |
+| Recent keys in the catalog server's memory | Not built: empty after a failover, which is when a standby's rows have no hint bits |
+| A subtransaction in the trigger | Not built: a batch of over 64 requests overflows PostgreSQL's cache of subtransactions, which slows down every snapshot |
+| Collect a batch's keys, and insert them in one subtransaction at its end (chosen) | A subtransaction has its own commit bit, and is visible by that bit alone. It replaces the trigger |
+
+CPU time of the backend in microseconds a request, over 1,600 requests, in three alternating runs on an idle virtual machine.
+The differences are within the noise. Each batch with an outcome uses one more transaction id.
+
+| Operation | Trigger | Subtransaction |
+|---|---|---|
+| `commit_upload`, alone | 984, 866, 957 | 735, 652, 901 |
+| `commit_upload`, batches of 16 | 200, 184, 196 | 223, 151, 229 |
+| `delete_entry`, alone | 672, 535, 667 | 664, 539, 638 |
+| `delete_entry`, batches of 16 | 465, 377, 448 | 417, 338, 432 |
+
+## The halt over an unknown file id
+
 For the halt, judging ids by the sequence of incarnations was rejected: an older catalog usually knows the incarnation, and
 lacks only its later ids. The same comparison instead tells lost commits from an older catalog.

@@ -203,8 +203,18 @@ bool Supervisor::should_replace_copy(const std::string& primary, int stall_count
   const auto states = members_.get_states();
   if (!states.contains(primary) || !describe_finding(states.at(primary).verification).empty()) return false;
   if (stall_count < kRebuildStallCount) {
-    return members_.is_majority(std::ranges::count_if(
-        states, [](const auto& entry) { return entry.second.is_current && entry.second.verification.is_verified; }));
+    const auto is_verified = [](const auto& entry) {
+      return entry.second.is_current && entry.second.verification.is_verified;
+    };
+    const auto has_damage = [](const auto& entry) {
+      return entry.second.is_current && !entry.second.verification.damage.empty();
+    };
+    const auto verified_count = std::ranges::count_if(states, is_verified);
+    if (members_.is_majority(verified_count)) return true;
+    // Copies from a damaged primary can leave most members damaged. The first goes while all others confirm commits.
+    const auto first_damaged = std::ranges::find_if(states, has_damage);
+    return is_verified(*states.find(primary)) && first_damaged != states.end() && first_damaged->first == node_.name &&
+           verified_count + std::ranges::count_if(states, has_damage) == std::ssize(states.at(primary).member_names);
   }
   return stall_count >= kMaxDeferredStallCount || std::ranges::none_of(states, [&](const auto& entry) {
            const bool is_catching_up = !entry.second.is_current && entry.second.stall_count == 0;

@@ -6,10 +6,6 @@
 namespace fta::catalog_member {
 namespace {
 
-constexpr int64_t kPageBytes = 8192;
-constexpr int64_t kSegmentPageCount = 32;
-constexpr int64_t kPageTransactionCount = 4 * kPageBytes;
-
 struct Page {
   int64_t number = 0;
   int64_t hash = 0;
@@ -31,7 +27,7 @@ constexpr const char* kStatusesSql = R"(
 // The files lag behind the servers' buffers, so they only select the pages whose statuses are worth a query.
 Result<std::set<int64_t>> find_differing_pages(MemberPair& members) {
   const auto pages = FTA_TRY(members.query_rows<Page>(
-      fmt::format(kPagesSql, fmt::arg("page_count", kSegmentPageCount), fmt::arg("page_bytes", kPageBytes))));
+      fmt::format(kPagesSql, fmt::arg("page_count", kXactSegmentPageCount), fmt::arg("page_bytes", kXactPageBytes))));
   std::map<int64_t, std::array<std::optional<int64_t>, 2>> hashes;
   for (const size_t index : {0, 1}) {
     for (const Page& page : pages[index]) hashes[page.number][index] = page.hash;
@@ -51,11 +47,12 @@ Result<std::optional<int64_t>> find_differing_transaction(MemberPair& members) {
   const int64_t horizon_id = std::min(std::stoll(horizons[0]), std::stoll(horizons[1]));
   for (const int64_t page_number : FTA_TRY(find_differing_pages(members))) {
     // A page number gives the low 32 bits of an id.
-    const int64_t start_id = horizon_id - static_cast<int32_t>(horizon_id - page_number * kPageTransactionCount);
+    const int64_t start_id = horizon_id - static_cast<int32_t>(horizon_id - page_number * kXactPageTransactionCount);
     if (start_id < 0) continue;
     const auto [first, second] = FTA_TRY(members.query_texts(
-        fmt::format(kStatusesSql, start_id, std::min(start_id + kPageTransactionCount, horizon_id))));
-    for (int64_t offset = 0; offset < std::min(std::ssize(first), std::ssize(second)); ++offset) {
+        fmt::format(kStatusesSql, start_id, std::min(start_id + kXactPageTransactionCount, horizon_id))));
+    // From the end, because the transactions that created the database have no commit timestamp.
+    for (int64_t offset = std::min(std::ssize(first), std::ssize(second)) - 1; offset >= 0; --offset) {
       if (first[offset] != second[offset] && first[offset] != '-' && second[offset] != '-') return start_id + offset;
     }
   }

@@ -6,6 +6,10 @@
 
 namespace fta::catalog_member {
 
+constexpr int64_t kXactPageBytes = 8192;
+constexpr int64_t kXactSegmentPageCount = 32;
+constexpr int64_t kXactPageTransactionCount = 4 * kXactPageBytes;
+
 // Returns the id of a transaction that is committed on one member and aborted on the other, if there is one.
 Result<std::optional<int64_t>> find_differing_transaction(MemberPair& members);
 

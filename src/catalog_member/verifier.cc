@@ -12,6 +12,8 @@ namespace {
 
 constexpr double kUnverifiedPollIntervalS = 0.1;
 constexpr double kVerifiedPollIntervalS = 1;
+constexpr double kFreezeIntervalS = 2;
+constexpr double kScrubIntervalS = 0.5;
 constexpr double kMinRepeatDelayS = 3;  // After a pass with a verdict. It is at least as long as that pass was.
 constexpr int kMaxMissedPollCount = 2;  // Then a member is no longer used as a witness.
 constexpr int kAlarmFailureCount = 10;
@@ -21,13 +23,18 @@ constexpr PassOptions kUrgentPass{.thread_count = 2};
 }  // namespace
 
 Verifier::Verifier(VerifierOptions options)
-    : options_(std::move(options)), publisher_(options_.get_members().at(options_.name)) {
+    : options_(std::move(options)),
+      publisher_(options_.get_members().at(options_.name)),
+      freezer_(options_.get_members().at(options_.name)),
+      scrubber_(options_.get_members().at(options_.name), options_.data_directory) {
   watch_thread_ = std::jthread([this](const std::stop_token& stop) {
     do {
       watch_peers();
     } while (sleep_for(get_state().is_verified ? kVerifiedPollIntervalS : kUnverifiedPollIntervalS, stop));
   });
   pass_thread_ = run_periodically(kUnverifiedPollIntervalS, [this](const auto& stop) { verify_if_due(stop); });
+  freeze_thread_ = run_periodically(kFreezeIntervalS, [this](const auto& stop) { freeze_system_tables(stop); });
+  scrub_thread_ = run_periodically(kScrubIntervalS, [this](const auto& stop) { scrub_xact_files(stop); });
 }
 
 VerificationState Verifier::get_state() const {
@@ -55,6 +62,7 @@ void Verifier::record_copy_number(int64_t copy_number) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(copy_number_, copy_number) == copy_number) return;
   is_origin_known_ = false;
+  is_trusted_ = false;
   verified_at_s_.reset();
   state_.copy_status = CopyStatus::absent;
 }
@@ -81,6 +89,7 @@ void Verifier::trust_member(const std::string& name) {
   std::unique_lock lock(mutex_);
   if (name == options_.name) {
     spdlog::warn("an operator has declared this copy of the catalog correct");
+    is_trusted_ = true;
     verified_at_s_ = get_monotonic_s();
     state_.damage.clear();
     state_.dispute.clear();
@@ -118,6 +127,28 @@ void Verifier::watch_peers() {
     publisher_.reset();
   } else if (const Status status = publisher_.publish_findings(states, disputed_ids); !status) {
     spdlog::warn("the results of verification are not in the catalog yet: {}", status.error().message);
+  }
+}
+
+void Verifier::scrub_xact_files(const std::stop_token& stop) {
+  if (const VerificationState own = get_state();
+      own.copy_status != CopyStatus::comparable || !own.damage.empty() || is_trusted_) {
+    return;
+  }
+  const Result<std::optional<int64_t>> transaction_id = scrubber_.find_lost_commit(stop);
+  if (!transaction_id) {
+    spdlog::debug("pg_xact was not checked: {}", transaction_id.error().message);
+  } else if (*transaction_id) {
+    record_damage(fmt::format("pg_xact: its file lacks the commit of transaction {}", **transaction_id));
+  }
+}
+
+// A vacuum on a damaged primary would remove the hidden rows from the standbys too.
+void Verifier::freeze_system_tables(const std::stop_token& stop) {
+  if (const VerificationState own = get_state(); !own.is_primary || !own.is_verified) {
+    freezer_.reset();
+  } else if (const Status status = freezer_.freeze_changed_tables(stop); !status) {
+    spdlog::info("the system tables are not frozen yet: {}", status.error().message);
   }
 }
 

@@ -2,13 +2,16 @@
 // reports: the supervisor keeps an unverified member from leading, and replaces a damaged one.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <mutex>
 #include <thread>
 
 #include "catalog_member/findings_publisher.h"
+#include "catalog_member/system_table_freezer.h"
 #include "catalog_member/verification_pass.h"
+#include "catalog_member/xact_scrubber.h"
 
 namespace fta::catalog_member {
 
@@ -44,6 +47,8 @@ class Verifier {
 
  private:
   void watch_peers();
+  void scrub_xact_files(const std::stop_token& stop);
+  void freeze_system_tables(const std::stop_token& stop);
   void verify_if_due(const std::stop_token& stop);
   std::optional<PassPlan> plan_pass();
   bool is_repeated_difference(const std::string& difference) const;
@@ -52,6 +57,8 @@ class Verifier {
 
   const VerifierOptions options_;
   FindingsPublisher publisher_;  // Only watch_peers uses it.
+  SystemTableFreezer freezer_;   // Only freeze_system_tables uses it.
+  XactScrubber scrubber_;        // Only scrub_xact_files uses it.
 
   mutable std::mutex mutex_;
   VerificationState state_;
@@ -71,10 +78,13 @@ class Verifier {
   bool has_shared_damage_ = false;
   bool is_pass_requested_ = false;
   bool ignores_absent_members_ = false;
-  std::stop_source periodic_pass_stop_;  // A requested pass replaces a periodic one, which is slower.
+  std::atomic<bool> is_trusted_ = false;  // By an operator, so a lost commit does not count as damage.
+  std::stop_source periodic_pass_stop_;   // A requested pass replaces a periodic one, which is slower.
 
   std::jthread watch_thread_;
   std::jthread pass_thread_;
+  std::jthread freeze_thread_;
+  std::jthread scrub_thread_;
 };
 
 }  // namespace fta::catalog_member

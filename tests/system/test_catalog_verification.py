@@ -12,7 +12,7 @@ import pytest
 
 from catalog_harness import MEMBERS, Catalog, signal_processes, start_catalog
 from harness import wait_until
-from page_damage import PAGE_BYTES, evict_shared_buffers
+from page_damage import PAGE_BYTES, Page, advance_xact_pages, evict_shared_buffers
 
 ROW_COUNT = 1000  # Five pages.
 
@@ -295,6 +295,75 @@ def test_periodic_pass_finds_damage_under_a_running_member(make_cluster, role_in
     catalog.wait_until_redundant()
     catalog.check_recovery()
     assert [count_stale_rows(catalog, name) for name in MEMBERS] == [0, 0, 0]
+
+
+def get_first_xact_page(catalog, name):
+    return catalog.get_member(name).locate_commit_bit(0).page
+
+
+def has_first_xact_page(catalog, name):
+    with contextlib.suppress(FileNotFoundError):
+        return any(get_first_xact_page(catalog, name).read())
+
+
+@pytest.mark.parametrize("damage", [Page.fill_with_zeros, Page.truncate_file], ids=["zeroed", "truncated"])
+@pytest.mark.parametrize("copy", ["rewind", "clone"])
+def test_members_recover_after_a_copy_from_a_primary_with_damaged_pg_xact(catalog, copy, damage):
+    """The primary can still have the intact page in its buffers, and no periodic pass is due."""
+    wait_until_independent(catalog)
+    former, *standbys = catalog.get_roles()
+    advance_xact_pages(catalog.get_member(), catalog.get_member(), 2)
+    for name in MEMBERS:
+        catalog.write_checkpoints(name)
+    receiver_pids = signal_processes(catalog, standbys, "walreceiver", signal.SIGSTOP)
+    catalog.get_member(former).query("INSERT INTO public.probe VALUES (-1)")
+    catalog.kill(former)
+    for pid in receiver_pids:
+        os.kill(pid, signal.SIGKILL)
+    damage(get_first_xact_page(catalog, catalog.wait_for_leader("catalog", excluded_name=former)))
+    if copy == "clone":
+        catalog.replace_disk(former, "empty")
+    catalog.start(former)
+    wait_until(lambda: all(has_first_xact_page(catalog, name) for name in MEMBERS), 120, "the repair of all members")
+    catalog.check_recovery()
+
+
+@pytest.mark.parametrize("role_index", [0, 2], ids=["primary", "standby"])
+def test_cleared_commit_bit_is_found_while_the_intact_page_is_in_the_buffers(catalog, role_index):
+    name = catalog.get_roles()[role_index]
+    (transaction_id,), = catalog.query_catalog("INSERT INTO public.probe VALUES (-1) RETURNING xmin::text::bigint")
+    catalog.acknowledged_ids.add(-1)
+    advance_xact_pages(catalog.get_member(), catalog.get_member(name), 1)
+    catalog.write_checkpoints(name)
+    catalog.get_member(name).locate_commit_bit(transaction_id).clear()
+    wait_until(lambda: "discarding the damaged data" in catalog.read_log(name))
+    assert f"lacks the commit of transaction {transaction_id}" in catalog.read_log(name)
+    catalog.check_recovery()
+
+
+def test_two_damaged_members_of_three_are_cloned_in_turn(catalog):
+    primary, *standbys = catalog.get_roles()
+    fill_probe_table(catalog)
+    catalog.query_catalog("VACUUM FREEZE public.probe")
+    pages = [catalog.get_member(name).list_table_pages("public.probe", "id < 0")[0] for name in standbys]
+    for name in standbys:
+        catalog.write_checkpoints(name)
+    catalog.kill(*standbys)
+    for page in pages:
+        page.change_byte()
+    catalog.start(*standbys)
+    wait_until(lambda: all("discarding the damaged data" in catalog.read_log(name) for name in standbys), 120)
+    catalog.check_recovery()
+
+
+def test_tables_and_functions_do_not_depend_on_pg_xact(catalog):
+    """A tuple is frozen if its t_infomask has both bits of 0x300, or the bootstrap transaction wrote it."""
+    sql = """SELECT count(*) FROM generate_series(0, pg_relation_size('{0}') / 8192 - 1) block,
+                                  amcheck.heap_page_items(amcheck.get_raw_page('{0}', block))
+             WHERE t_infomask & 768 <> 768 AND t_xmin <> '1'"""
+    for name in MEMBERS:
+        for table in ("pg_class", "pg_attribute", "pg_proc", "pg_database"):
+            wait_until(lambda: catalog.get_member(name).query(sql.format(table)) == [(0,)], description=table)
 
 
 @pytest.mark.settings(catalog_shared_buffers_bytes="16MiB", catalog_verify_interval_s=5)
