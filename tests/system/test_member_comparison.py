@@ -168,6 +168,23 @@ def test_changed_transaction_status_is_found(members, ending, has_row):
     assert f"pg_xact: status of transaction {transaction_id}" in result["difference"]
 
 
+def test_zeroed_first_page_of_pg_xact_is_judged_by_a_transaction_with_a_commit_timestamp(members):
+    primary, standby = members
+    for server in members:
+        server.stop()
+        with (server.data_directory / "postgresql.conf").open("a") as file:
+            file.write("track_commit_timestamp = on\n")
+        server.start(upstream=None if server is primary else primary)
+    primary.query("VACUUM FREEZE")
+    for sql in ("SELECT txid_current()", "CHECKPOINT"):
+        primary.query(sql)
+    standby.wait_for_replay(primary)
+    standby.stop()
+    write_bytes(standby.data_directory / "pg_xact" / "0000", 0, bytes(PAGE_BYTES))
+    standby.start(upstream=primary)
+    assert "contradicts its commit timestamp" in call_function("compare_members", standby, primary)["first_damage"]
+
+
 def test_stale_visibility_map_is_found(members):
     primary, standby = members
     path = standby.get_path("files")
