@@ -25,6 +25,7 @@ constexpr double kCatalogTimeoutS = 3;
 constexpr double kBaseRetryIntervalS = 60;
 constexpr double kFirstBaseRetryIntervalS = 1;
 constexpr double kStableStreamS = 5;
+constexpr double kStreamCheckIntervalS = 10;  // A stream that confirms nothing between two checks is replaced.
 constexpr int kStreamFailureAlarmCount = 3;
 constexpr const char* kUnpublishedBase = "base.new";
 constexpr double kTrashIntervalS = 1;
@@ -106,7 +107,7 @@ class BackupNode {
       session_.emplace(config_, node_, members_, watcher_, *primary);
       stream_failure_count_ = 0;
     }
-    if (stream_pid_ == 0) FTA_TRY(start_stream());
+    if (stream_pid_ == 0 || FTA_TRY(has_stream_stalled())) FTA_TRY(start_stream());
     if (attempt_.is_copied) FTA_TRY(publish_base());
     if (!is_confirming_ && FTA_TRY(try_make_restorable())) FTA_TRY(start_stream());
     return renew_base();
@@ -125,6 +126,16 @@ class BackupNode {
     ++base_failure_count_;
     const double interval_s = list_bases(chain_).empty() ? kFirstBaseRetryIntervalS : kBaseRetryIntervalS;
     attempt_.retry_at_s = get_monotonic_s() + std::min(config_.settings.backup_interval_s, interval_s);
+  }
+
+  // True if the stream's position has not changed since the previous check, at which the primary already had more WAL.
+  Result<bool> has_stream_stalled() {
+    if (get_monotonic_s() < stream_checked_at_s_ + kStreamCheckIntervalS) return false;
+    stream_checked_at_s_ = get_monotonic_s();
+    const ServerPositions previous = std::exchange(checked_positions_, FTA_TRY(session_->read_positions()));
+    if (previous.own_lsn != checked_positions_.own_lsn || previous.own_lsn >= previous.flushed_lsn) return false;
+    spdlog::warn("replacing the WAL stream, which has confirmed nothing for {} s", kStreamCheckIntervalS);
+    return true;
   }
 
   std::string get_program(const char* name) const { return fs::path(config_.settings.postgresql_bin_directory) / name; }
@@ -152,7 +163,8 @@ class BackupNode {
     std::vector<std::string> arguments = {"--synchronous", "--no-loop", "--directory", chain_ / "wal"};
     if (is_confirming_) arguments.insert(arguments.end(), {"--slot", catalog_member::get_slot_name(node_)});
     stream_pid_ = FTA_TRY(start_client("pg_receivewal", arguments));
-    stream_started_at_s_ = get_monotonic_s();
+    stream_started_at_s_ = stream_checked_at_s_ = get_monotonic_s();
+    checked_positions_ = {};
     spdlog::info("receiving the WAL of {} into {}, with is_confirming={}", session_->get_primary().node.name,
                  chain_.string(), is_confirming_);
     return {};
@@ -247,6 +259,8 @@ class BackupNode {
   pid_t stream_pid_ = 0;
   bool is_confirming_ = false;  // The stream uses the replication slot.
   double stream_started_at_s_ = 0;
+  double stream_checked_at_s_ = 0;
+  ServerPositions checked_positions_;
   int stream_failure_count_ = 0;  // In a row.
 
   BaseAttempt attempt_;

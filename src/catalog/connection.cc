@@ -206,6 +206,8 @@ Result<std::string> Connection::read_outcome(int is_sent, const AbandonCheck& sh
   return outcome;
 }
 
+int Connection::get_backend_pid() const { return PQbackendPID(connection_); }
+
 bool Connection::is_reusable() const { return has_primary_ && PQtransactionStatus(connection_) == PQTRANS_IDLE; }
 
 }  // namespace fta::catalog

@@ -53,6 +53,8 @@ class Connection {
   // False if it is broken, is still busy with an abandoned query, or no longer leads to a primary.
   bool is_reusable() const;
 
+  int get_backend_pid() const;
+
   // Returns the SQLSTATE of the last execute_sql, or "" if the server reported no error.
   const std::string& get_sql_state() const { return sql_state_; }
 

@@ -30,9 +30,10 @@ struct MemberState {
   bool is_current = false;                // It is the primary, or has caught up and follows it.
   int failure_count = 0;                  // Failed attempts to create or start a database that has never run.
   int stall_count = 0;                    // Since it last fulfilled an order of the election.
+  int client_count = 0;                   // Of its catalog server.
   std::string message;                    // The last failure, or the reason why there is no primary.
   FTA_FIELDS(MemberState, verification, term, member_names, members, is_primary, is_current, failure_count, stall_count,
-             message)
+             client_count, message)
 };
 
 // True if member `name` is verified, and is not a fresh clone that a third member is about to confirm.

@@ -11,6 +11,8 @@
 #include "catalog_member/wal_transfer.h"
 #include "catalog_server/liveness.h"
 #include "catalog_server/server.h"
+#include "common/clock.h"
+#include "common/fault_point.h"
 #include "http/server.h"
 
 namespace fta::catalog_member {
@@ -19,9 +21,12 @@ namespace {
 constexpr int kRebuildStallCount = 2;  // The first stall only restarts the member.
 constexpr int kMaxDeferredStallCount = 4;
 constexpr size_t kMaxRequestBytes = 1 << 16;
+constexpr double kUnreachableTimeoutS = 10;
 
-VerifierOptions make_verifier_options(const Members& members, const NodeConfig& node,
-                                      const MemberDirectory& directory) {
+using MemberStates = std::map<std::string, MemberState>;
+
+VerifierOptions make_verifier_options(const Members& members, const NodeConfig& node, const MemberDirectory& directory,
+                                      const std::function<void(const MemberStates&)>& observe_states) {
   VerifierOptions options{.name = node.name,
                           .data_directory = directory.get_path(Postgresql::kDataDirectory),
                           .interval_s = members.get_settings().catalog_verify_interval_s};
@@ -33,9 +38,11 @@ VerifierOptions make_verifier_options(const Members& members, const NodeConfig& 
     }
     return parameters;
   };
-  options.get_peer_states = [&members] {
+  options.get_peer_states = [&members, observe_states] {
+    const MemberStates member_states = members.get_states();
+    observe_states(member_states);
     PeerStates states;
-    for (const auto& [name, state] : members.get_states()) states[name] = state.verification;
+    for (const auto& [name, state] : member_states) states[name] = state.verification;
     return states;
   };
   return options;
@@ -49,13 +56,15 @@ class Supervisor {
         members_(members),
         node_(node),
         directory_(directory),
-        verifier_(make_verifier_options(members, node, directory)) {}
+        verifier_(
+            make_verifier_options(members, node, directory, std::bind_front(&Supervisor::check_reachability, this))) {}
 
   Status supervise_member(const std::stop_token& stop);
 
  private:
   Status handle_request(http::Exchange& exchange);
   void announce_role(const ElectionStatus& status);
+  void check_reachability(const MemberStates& states);
   void report_state(const ExecutorState& state);
   MemberState get_member_state();
   bool should_replace_copy(const std::string& primary, int stall_count);
@@ -64,6 +73,7 @@ class Supervisor {
   Members& members_;
   const NodeConfig& node_;
   const MemberDirectory& directory_;
+  std::atomic<double> unreachable_since_s_ = INFINITY;
   Verifier verifier_;
   std::mutex mutex_;
   ExecutorState executor_state_;
@@ -141,11 +151,28 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
   return exchange.respond_json(get_member_state());
 }
 
+// Every node connects to every member, so a primary with far fewer clients than a standby is cut off from the others.
+void Supervisor::check_reachability(const MemberStates& states) {
+  const auto own = states.find(node_.name);
+  const auto standby = std::ranges::find_if(states, [&](const auto& entry) {
+    return own != states.end() && own->second.is_primary && entry.second.is_current &&
+           entry.second.client_count > 2 * own->second.client_count;
+  });
+  if (standby == states.end()) {
+    unreachable_since_s_ = INFINITY;
+  } else if (std::isinf(unreachable_since_s_)) {
+    spdlog::warn("{} clients reach this primary, but {} reach {}", own->second.client_count,
+                 standby->second.client_count, standby->first);
+    unreachable_since_s_ = get_monotonic_s();
+  }
+}
+
 void Supervisor::report_state(const ExecutorState& state) {
   ServerState server = state.server;
   // A server that only waits for a quorum, as during a clone, has not stalled.
   server.is_stalled =
-      std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS;
+      std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS ||
+      get_monotonic_s() > unreachable_since_s_ + kUnreachableTimeoutS;
   server.is_disk_full = directory_.is_disk_full();
   verifier_.record_copy_number(server.copy_number);
   server.is_verified = verifier_.get_state().is_verified;
@@ -174,6 +201,7 @@ void Supervisor::report_state(const ExecutorState& state) {
 
 MemberState Supervisor::get_member_state() {
   MemberState state{.verification = verifier_.get_state(), .members = members_.get_nodes()};
+  state.client_count = catalog_server_->get_client_count();
   const std::lock_guard lock(mutex_);
   runner_->update_election([&](const Election& election) {
     const ElectionStatus status = election.get_status();
@@ -234,6 +262,7 @@ Status run_catalog_member(const std::filesystem::path& config_path, const std::s
   ::umask(077);
   const MemberDirectory directory = FTA_TRY(MemberDirectory::enter_directory(node->data_directory, config.settings));
   FTA_TRY(configure_member_process(directory));
+  set_fault_directory(directory.get_path("faults"));
   std::stop_source stop;
   const std::jthread signal_thread = watch_stop_signals(stop);
   Members members(config, std::move(secrets));

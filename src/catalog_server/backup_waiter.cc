@@ -1,5 +1,7 @@
 #include "catalog_server/backup_waiter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/clock.h"
@@ -12,6 +14,7 @@ namespace {
 constexpr double kMinPollDelayS = 0.0001;
 constexpr double kMaxPollDelayS = 0.02;
 constexpr double kPollDelayFraction = 0.2;
+constexpr double kQueryTimeoutS = 10;
 
 struct BackupPosition {
   int64_t lsn = 0;
@@ -29,19 +32,26 @@ BackupWaiter::BackupWaiter(const ClusterConfig& config, const NodeConfig& member
   node_names_json_ = format_json(names);
 }
 
-Status BackupWaiter::wait_for_lsn(int64_t lsn, const catalog::AbandonCheck& should_abandon) {
+Status BackupWaiter::wait_for_lsn(int64_t lsn, double deadline_s, const catalog::AbandonCheck& is_stopped) {
   if (!is_enabled_) return {};
   const double started_at_s = get_monotonic_s();
   while (backup_lsn_ < lsn) {
-    backup_lsn_ = std::max(backup_lsn_, FTA_TRY(query_backup_lsn(should_abandon)));
+    if (is_stopped() || get_monotonic_s() > deadline_s) {
+      if (!is_stopped() && std::exchange(warned_lsn_, backup_lsn_) != backup_lsn_) {
+        spdlog::warn("calls fail, because no backup node has received the WAL after LSN {:X}", backup_lsn_);
+      }
+      return make_error(ErrorCode::unavailable, "no backup node has received the commit");
+    }
+    backup_lsn_ = std::max(backup_lsn_, FTA_TRY(query_backup_lsn(is_stopped)));
     if (backup_lsn_ >= lsn) break;
-    if (should_abandon()) return make_error(ErrorCode::unavailable, "no backup node has received the commit");
     sleep_for(std::clamp((get_monotonic_s() - started_at_s) * kPollDelayFraction, kMinPollDelayS, kMaxPollDelayS));
   }
   return {};
 }
 
-Result<int64_t> BackupWaiter::query_backup_lsn(const catalog::AbandonCheck& should_abandon) {
+Result<int64_t> BackupWaiter::query_backup_lsn(const catalog::AbandonCheck& is_stopped) {
+  const catalog::AbandonCheck is_overdue = catalog::make_deadline_check(kQueryTimeoutS);
+  const auto should_abandon = [&] { return is_stopped() || is_overdue(); };
   const auto position = [&]() -> Result<BackupPosition> {
     if (!connection_ || !connection_->is_reusable()) {
       connection_ = FTA_TRY(catalog::Connection::open(connection_parameters_, should_abandon));

@@ -16,17 +16,19 @@ class BackupWaiter {
 
   // Returns once the backup has the WAL before `lsn`, which must be at or after the end of the caller's commit record
   // and must have been flushed. LSNs of different terms are not comparable, so each term needs its own BackupWaiter.
-  // Fails with `halted`, or else with `unavailable`.
-  Status wait_for_lsn(int64_t lsn, const catalog::AbandonCheck& should_abandon);
+  // Fails with `halted`, or else with `unavailable`. After `deadline_s` it starts no query, so a backlog of overdue
+  // transactions costs no time. The query in progress continues, because its result serves the later transactions.
+  Status wait_for_lsn(int64_t lsn, double deadline_s, const catalog::AbandonCheck& is_stopped);
 
  private:
-  Result<int64_t> query_backup_lsn(const catalog::AbandonCheck& should_abandon);
+  Result<int64_t> query_backup_lsn(const catalog::AbandonCheck& is_stopped);
 
   const bool is_enabled_;
   const std::map<std::string, std::string> connection_parameters_;
   std::string node_names_json_;
   std::unique_ptr<catalog::Connection> connection_;
   int64_t backup_lsn_ = 0;
+  int64_t warned_lsn_ = -1;  // backup_lsn_ at the last warning.
 };
 
 }  // namespace fta::catalog_server

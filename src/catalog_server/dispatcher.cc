@@ -93,6 +93,11 @@ void Dispatcher::set_read_only_functions(std::set<std::string> functions) {
   queue_.set_read_only_functions(std::move(functions));
 }
 
+std::vector<int> Dispatcher::take_abandoned_pids() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(abandoned_pids_, {});
+}
+
 // Precondition: mutex_ is held.
 void Dispatcher::start_batches() {
   if (!is_stopped_ && !has_barrier_call_ && get_monotonic_s() >= deferred_commits_.get_barrier_due_at_s())
@@ -136,8 +141,12 @@ std::function<void()> Dispatcher::run_batch(const std::shared_ptr<Batch>& batch,
   const int64_t last_deferred_number = deferred_commits_.get_last_sequence_number();
   Result<Commit> commit = connection.and_then([&](catalog::Connection* backend) -> Result<Commit> {
     if (is_stopped_) return make_stopped_error();
-    return execute_transaction(*backend, *batch, select_options(*batch),
-                               [&] { return is_stopped_ || get_monotonic_s() > abandon_at_s; });
+    return execute_transaction(*backend, *batch, select_options(*batch), [&] {
+      if (get_monotonic_s() <= abandon_at_s) return is_stopped_.load();
+      const std::lock_guard lock(mutex_);
+      abandoned_pids_.push_back(backend->get_backend_pid());
+      return true;
+    });
   });
   const double duration_s = get_monotonic_s() - started_at_s;
   // By now PostgreSQL may be in a later term, whose LSNs must not be paired with this term's id.
@@ -253,12 +262,9 @@ void Dispatcher::run_backup_waits() {
     const CommittedBatch committed = std::move(backup_waits_.front());
     backup_waits_.pop_front();
     lock.unlock();
-    const auto should_abandon = [&] {
-      return is_stopped_ || get_monotonic_s() > committed.committed_at_s + backup_timeout_s_;
-    };
-    answer_after_backup(committed, is_stopped_
-                                       ? make_stopped_error()
-                                       : backup_waiter_.wait_for_lsn(committed.commit.flush_lsn, should_abandon));
+    const Status status = backup_waiter_.wait_for_lsn(
+        committed.commit.flush_lsn, committed.committed_at_s + backup_timeout_s_, [&] { return is_stopped_.load(); });
+    answer_after_backup(committed, is_stopped_ ? make_stopped_error() : status);
   }
 }
 

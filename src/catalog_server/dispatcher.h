@@ -37,6 +37,9 @@ class Dispatcher {
   // Returns the monotonic time at which a transaction last committed or met a lock.
   double get_progress_at_s() const { return progress_at_s_; }
 
+  // Returns the process ids of the backends that have been abandoned since the previous call.
+  std::vector<int> take_abandoned_pids();
+
  private:
   void run_timers();
   void start_batches();
@@ -68,6 +71,7 @@ class Dispatcher {
   DeferredCommits deferred_commits_;
   bool has_barrier_call_ = false;  // That of queue_barrier is unanswered.
   int job_count_ = 0;
+  std::vector<int> abandoned_pids_;
   std::deque<CommittedBatch> backup_waits_;
   double timer_at_s_ = 0;
   std::condition_variable timer_changed_;

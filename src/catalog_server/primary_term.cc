@@ -1,5 +1,7 @@
 #include "catalog_server/primary_term.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 
 #include "catalog/schema.h"
@@ -13,13 +15,30 @@ using catalog::MessageKind;
 using catalog::OpenSession;
 
 constexpr double kOwnCallTimeoutS = 30;
-constexpr double kLagCheckIntervalS = 0.25;
+constexpr double kMonitorIntervalS = 0.25;
+constexpr double kBackendExitTimeoutS = 10;  // An abandoned backend normally exits within 3 s.
+constexpr double kTimerResetDelayS = 3;      // After a step of the clock, so that one reset covers a series of steps.
 constexpr double kProbeIntervalS = 0.5;
 // A standby replays this much in about a quarter of a second, which a promotion would have to wait for.
 constexpr int64_t kMaxReplayLagBytes = 8 << 20;
 
 // The least lag counts, so that a member that is catching up, or is paused, slows nobody.
-constexpr const char* kReplayLagSql = "SELECT coalesce(min(flush_lsn - replay_lsn), 0) FROM pg_stat_get_wal_senders()";
+constexpr const char* kSampleSql = R"(
+SELECT json_build_object('replay_lag_bytes', coalesce(min(flush_lsn - replay_lsn), 0),
+                         'time_s', date_part('epoch', now()))
+FROM pg_stat_get_wal_senders())";
+
+// PostgreSQL's timers use the wall clock, so a step back delays them by its size. A lock wait from before the step has
+// neither a timeout nor a deadlock check, and autovacuum sleeps until a reload.
+constexpr const char* kResetTimersSql = R"(
+SELECT pg_reload_conf(), count(pg_terminate_backend(pid)) FROM pg_stat_activity
+WHERE wait_event_type = 'Lock' AND xact_start > clock_timestamp())";
+
+struct PostgresqlSample {
+  int64_t replay_lag_bytes = 0;
+  double time_s = 0;
+  FTA_FIELDS(PostgresqlSample, replay_lag_bytes, time_s)
+};
 
 // Nobody is served until the migration has its locks, for which it waits one second.
 constexpr const char* kEndLongTransactionsSql = R"(
@@ -77,7 +96,7 @@ Status PrimaryTerm::begin() {
   request.term_id = term_id_;
   const std::vector<std::string> read_only_functions = FTA_TRY(call(request, kOwnCallTimeoutS));
   dispatcher_.set_read_only_functions({read_only_functions.begin(), read_only_functions.end()});
-  threads_.push_back(run_periodically(kLagCheckIntervalS, [this](const auto&) { check_replay_lag(); }));
+  threads_.push_back(run_periodically(kMonitorIntervalS, [this](const auto&) { monitor_postgresql(); }));
   threads_.push_back(run_periodically(kProbeIntervalS, [this](const auto&) { probe_catalog(); }));
   if (!options_.create_extension) return {};
   std::unique_ptr<Extension> extension = FTA_TRY(options_.create_extension(*this));
@@ -95,9 +114,38 @@ Result<std::string> PrimaryTerm::query_as_superuser(const std::string& sql) {
   return superuser_connection_->execute_prepared(sql, {}, should_abandon);
 }
 
-void PrimaryTerm::check_replay_lag() {
-  const int64_t lag_bytes = query_as_superuser(kReplayLagSql).and_then(parse_json<int64_t>).value_or(0);
-  dispatcher_.set_replay_lagging(lag_bytes > kMaxReplayLagBytes);
+void PrimaryTerm::monitor_postgresql() {
+  const auto sample = query_as_superuser(kSampleSql).and_then(parse_json<PostgresqlSample>);
+  dispatcher_.set_replay_lagging(sample && sample->replay_lag_bytes > kMaxReplayLagBytes);
+  if (sample) check_clock(sample->time_s);
+  check_abandoned_backends();
+}
+
+void PrimaryTerm::check_clock(double postgresql_time_s) {
+  if (const double step_s = std::exchange(postgresql_time_s_, postgresql_time_s) - postgresql_time_s; step_s > 0) {
+    spdlog::warn("the clock has stepped back by {:.1f} s", step_s);
+    reset_at_s_ = get_monotonic_s() + kTimerResetDelayS;
+  }
+  if (get_monotonic_s() >= reset_at_s_ && query_as_superuser(kResetTimersSql)) reset_at_s_ = INFINITY;
+}
+
+// A backend that outlasts its connection can hold its locks forever. Only a restart of PostgreSQL ends it.
+void PrimaryTerm::check_abandoned_backends() {
+  for (const int pid : dispatcher_.take_abandoned_pids()) {
+    exit_deadlines_s_.emplace(pid, get_monotonic_s() + kBackendExitTimeoutS);
+  }
+  if (exit_deadlines_s_.empty()) return;
+  const auto pids =
+      query_as_superuser("SELECT json_agg(pid) FROM pg_stat_get_activity(NULL)").and_then(parse_json<std::vector<int>>);
+  if (!pids) return;
+  std::erase_if(exit_deadlines_s_, [&](const auto& entry) { return std::ranges::count(*pids, entry.first) == 0; });
+  double hung_at_s = INFINITY;
+  for (const auto& [pid, deadline_s] : exit_deadlines_s_) {
+    if (deadline_s >= std::min(hung_at_s, get_monotonic_s())) continue;
+    hung_at_s = deadline_s;
+    if (std::isinf(hung_at_s_)) spdlog::warn("the abandoned PostgreSQL backend with pid={} has not exited", pid);
+  }
+  hung_at_s_ = hung_at_s;
 }
 
 // Its commit shows that an idle server makes progress. After a halt, each client learns of it from its next session.

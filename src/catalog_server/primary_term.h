@@ -1,6 +1,7 @@
 // What the server holds while its member is the primary of one term.
 #pragma once
 
+#include <cmath>
 #include <shared_mutex>
 
 #include "catalog/protocol.h"
@@ -38,6 +39,8 @@ class PrimaryTerm final : public ExtensionHost {
   bool is_migrating() const { return is_migrating_; }
   const std::string& get_term_id() const { return term_id_; }
   Dispatcher& get_dispatcher() { return dispatcher_; }
+  // Returns the monotonic time since which nothing has committed, or a backend has hung. It takes no lock.
+  double get_progress_at_s() const { return std::min(dispatcher_.get_progress_at_s(), hung_at_s_.load()); }
 
   Result<json::value> call_function(const std::string& function, catalog::Lane lane, std::string request,
                                     double timeout_s) override;
@@ -51,13 +54,21 @@ class PrimaryTerm final : public ExtensionHost {
   void send_answer(const Client& client, int64_t call_id, int64_t lsn, const Result<std::string_view>& response) const;
   void observe_commit(const std::string& function, std::span<const std::string> topics);
   Result<std::string> query_as_superuser(const std::string& sql);
-  void check_replay_lag();
+  void monitor_postgresql();
+  void check_clock(double postgresql_time_s);
+  void check_abandoned_backends();
   void probe_catalog();
 
   const ServerOptions& options_;
   const std::string term_id_;
   std::atomic<bool> is_migrating_ = false;
-  std::unique_ptr<catalog::Connection> superuser_connection_;  // For begin, and then for check_replay_lag.
+  std::atomic<double> hung_at_s_ = INFINITY;
+
+  // For begin, and then for monitor_postgresql.
+  std::unique_ptr<catalog::Connection> superuser_connection_;
+  double postgresql_time_s_ = 0;            // Unix time.
+  double reset_at_s_ = INFINITY;            // Of PostgreSQL's timers.
+  std::map<int, double> exit_deadlines_s_;  // Of the abandoned backends, by process id.
 
   std::mutex clients_mutex_;
   ClientSet sessions_;  // The clients whose OpenSession has succeeded.

@@ -7,6 +7,7 @@
 #include "auth/crypto.h"
 #include "catalog_server/primary_term.h"
 #include "common/clock.h"
+#include "common/fault_point.h"
 #include "common/random.h"
 
 namespace fta::catalog_server {
@@ -24,7 +25,9 @@ constexpr double kMaxBeginRetryDelayS = 0.5;
 std::map<std::string, std::string> make_backend_parameters(const ServerOptions& options) {
   auto parameters = catalog::make_client_parameters(options.config, options.member);
   // A cancelled commit differs from a replicated one only by its warning (R1).
-  parameters.insert({{"application_name", "fta:server"}, {"options", "-c client_min_messages=warning"}});
+  // The connection check rolls back an abandoned transaction. PostgreSQL suspends it once the commit has begun.
+  parameters.insert({{"application_name", "fta:server"},
+                     {"options", "-c client_min_messages=warning -c client_connection_check_interval=1s"}});
   return parameters;
 }
 
@@ -41,6 +44,8 @@ class Server::ClientHandler final : public http::ChannelHandler {
   }
 
   Status handle_data(std::string_view data) override {
+    if (FTA_INJECT_ERROR("catalog_server.close_connection"))
+      return make_error(ErrorCode::unavailable, "injected error");
     return catalog::decode_messages(data, [this](catalog::MessageHeader& header, std::string_view body) -> Status {
       if (!client_) return authenticate_client(FTA_TRY(parse_json<catalog::Hello>(body)));
       const auto term = server_.get_serving_term();
@@ -171,7 +176,7 @@ Status Server::serve_term(const std::stop_token& stop) {
 double Server::get_term_progress_at_s() {
   const double now_s = get_monotonic_s();
   const std::lock_guard lock(role_mutex_);
-  if (is_serving_) return term_->get_dispatcher().get_progress_at_s();
+  if (is_serving_) return term_->get_progress_at_s();
   if (primary_term_ == 0 || (term_ && term_->is_migrating())) begin_due_at_s_ = now_s + kBeginDurationS;
   return std::min(now_s, begin_due_at_s_);
 }
@@ -179,6 +184,11 @@ double Server::get_term_progress_at_s() {
 void Server::record_progress(int thread_index) {
   progress_at_s_.at(thread_index) = get_term_progress_at_s();
   loop_.schedule(kProgressIntervalS, std::bind_front(&Server::record_progress, this, thread_index), thread_index);
+}
+
+int Server::get_client_count() {
+  const std::lock_guard lock(clients_mutex_);
+  return static_cast<int>(clients_.size());
 }
 
 double Server::get_stall_s() const {

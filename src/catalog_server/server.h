@@ -25,9 +25,12 @@ class Server {
   // Does not wait for PostgreSQL or for a client. A role that has not changed costs nothing.
   void set_role(const MemberRole& role);
 
-  // Returns for how long a network thread has not run or, on the primary, nothing has committed or the start of the
-  // term is overdue. It takes no lock.
+  // Returns for how long a network thread has not run or, on the primary, nothing has committed, a backend has hung or
+  // the start of the term is overdue. It takes no lock.
   double get_stall_s() const;
+
+  // Returns the number of authenticated connections. Each node keeps one to every member that it can reach.
+  int get_client_count();
 
  private:
   class ClientHandler;
