@@ -21,7 +21,6 @@ constexpr std::array kRereadDelaysS = {0.0, 0.0, 0.005, 0.02};
 constexpr int64_t kSmallIndexBlockCount = 8;
 constexpr size_t kIndexGroupSize = 32;
 constexpr size_t kMaxFileIdCount = 1'000'000;
-constexpr size_t kMaxDescribedRelationCount = 8;
 
 struct Item {
   std::string tid;
@@ -130,17 +129,6 @@ class ComparisonPass {
     if (!status && !result_.first_damage && !result_.second_damage) {
       return make_error(ErrorCode::unavailable, "{}", status.error().message);
     }
-    std::vector<std::string> descriptions;
-    for (const auto& [name, difference] : differences_) {
-      if (descriptions.size() == kMaxDescribedRelationCount) {
-        descriptions.push_back(fmt::format("{} more relations", differences_.size() - descriptions.size()));
-        break;
-      }
-      descriptions.push_back(fmt::format("{}: {} {} in blocks {} to {}", name, difference.item_count, difference.unit,
-                                         difference.first_block, difference.last_block));
-    }
-    if (transaction_id_) descriptions.push_back(fmt::format("pg_xact: status of transaction {}", *transaction_id_));
-    result_.difference = fmt::format("{}", fmt::join(descriptions, "; "));
     result_.file_ids.assign(file_ids_.begin(), file_ids_.end());
     result_.tape_ids.assign(tape_ids_.begin(), tape_ids_.end());
     result_.row_count = row_count_;
@@ -148,13 +136,6 @@ class ComparisonPass {
   }
 
  private:
-  struct RelationDifference {
-    const char* unit = "";
-    size_t item_count = 0;
-    int64_t first_block = std::numeric_limits<int64_t>::max();
-    int64_t last_block = 0;
-  };
-
   Status compare_all() {
     std::map<int64_t, Relation> relations;
     std::array<std::string, 2> timelines;
@@ -168,11 +149,12 @@ class ComparisonPass {
       return {};
     }));
     FTA_TRY(run_check(members, "pg_xact", [&](bool) -> Status {
-      transaction_id_ = FTA_TRY(find_differing_transaction(members));
-      if (!transaction_id_) return {};
-      if (const auto index = FTA_TRY(find_wrong_status(members, *transaction_id_))) {
+      std::optional<int64_t>& transaction_id = result_.difference.transaction_id;
+      transaction_id = FTA_TRY(find_differing_transaction(members));
+      if (!transaction_id) return {};
+      if (const auto index = FTA_TRY(find_wrong_status(members, *transaction_id))) {
         (*index == 0 ? result_.first_damage : result_.second_damage) =
-            fmt::format("pg_xact: the status of transaction {} contradicts its commit timestamp", *transaction_id_);
+            fmt::format("pg_xact: the status of transaction {} contradicts its commit timestamp", *transaction_id);
       }
       return {};
     }));
@@ -272,8 +254,8 @@ class ComparisonPass {
       for (const auto& [is_tape, id] : member_references) (is_tape ? tape_ids_ : file_ids_).insert(id);
     }
     is_truncated_ = file_ids_.size() >= kMaxFileIdCount;
-    RelationDifference& difference = differences_[relation.name];
-    difference.unit = relation.kind == RelationKind::index ? "pages" : "rows";
+    RelationDifference& difference = result_.difference.relations[relation.name];
+    difference.is_index = relation.kind == RelationKind::index;
     difference.item_count += tids.size();
     difference.first_block = std::min(difference.first_block, *blocks.begin());
     difference.last_block = std::max(difference.last_block, *blocks.rbegin());
@@ -284,13 +266,11 @@ class ComparisonPass {
   const std::stop_token stop_;
   std::vector<MemberPair> pairs_;  // By thread.
   ExtensionSchemas extensions_;
-  std::optional<int64_t> transaction_id_;  // One whose status differs.
   std::atomic<int64_t> row_count_ = 0;
   std::atomic<bool> is_truncated_ = false;
 
   std::mutex mutex_;
   Comparison result_;
-  std::map<std::string, RelationDifference> differences_;
   std::set<int64_t> file_ids_;
   std::set<int64_t> tape_ids_;
 };

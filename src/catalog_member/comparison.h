@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog_member/difference.h"
 #include "common/result.h"
 
 namespace fta::catalog_member {
@@ -29,8 +30,7 @@ struct Comparison {
   // other member answers. The pass then ends early.
   std::optional<std::string> first_damage;
   std::optional<std::string> second_damage;
-  // Empty unless the members persistently differ. Names the first relations and blocks, for an operator.
-  std::string difference;
+  Difference difference;  // Empty unless the members persistently differ.
   // The files and tapes that the differing rows refer to, on either member, in ascending order. The pass ends after a
   // million files.
   std::vector<int64_t> file_ids;

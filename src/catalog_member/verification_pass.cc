@@ -123,7 +123,7 @@ Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_
     } else if (!comparison->difference.empty()) {
       peer.result = PeerResult::differs;
       outcome.differing_members.push_back(peer.name);
-      outcome.reason = fmt::format("it differs from {}: {}", peer.name, comparison->difference);
+      outcome.reason = fmt::format("it differs from {}: {}", peer.name, describe_difference(comparison->difference));
       outcome.difference = comparison->difference;
       plan.on_difference(*comparison);
     } else if (peer.origin != plan.origin) {

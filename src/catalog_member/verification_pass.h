@@ -27,7 +27,7 @@ struct PassOutcome {
   Verdict verdict = Verdict::undecided;  // Never sole_copy: such a copy is intact or damaged.
   std::string reason;                    // For `damaged` and `disputed`.
   std::string shared_damage;             // No clone could repair it, so it does not affect the verdict.
-  std::string difference;                // Comparison::difference of the last member that differs.
+  Difference difference;                 // From the last member that differs.
   bool is_independent = false;
   std::vector<std::string> differing_members;
 };

@@ -73,7 +73,7 @@ void Verifier::request_pass() {
   periodic_pass_stop_.request_stop();
 }
 
-void Verifier::record_damage(const std::string& damage, const std::string& difference) {
+void Verifier::record_damage(const std::string& damage, const Difference& difference) {
   const std::lock_guard lock(mutex_);
   periodic_pass_at_s_ = get_monotonic_s() + options_.interval_s;
   damaged_at_s_ = get_monotonic_s();
@@ -158,7 +158,7 @@ std::optional<PassPlan> Verifier::plan_pass() {
   CopyOrigin record = read_copy_origin(options_.data_directory);
   if (record.owner != options_.name) {
     const bool is_rewound = record.owner.empty();  // A rewind keeps most pages, so a verdict of damage still holds.
-    if (!is_rewound) replaced_difference_ = state_.damage.empty() ? "" : damage_difference_;
+    if (!is_rewound) replaced_difference_ = state_.damage.empty() ? Difference() : damage_difference_;
     state_ = {
         .copy_status = state_.copy_status, .is_primary = state_.is_primary, .damage = is_rewound ? state_.damage : ""};
     verified_at_s_.reset();
@@ -201,7 +201,7 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
   std::stop_source pass_stop = periodic_pass_stop_.stop_possible() ? periodic_pass_stop_ : std::stop_source();
   const std::stop_callback forward_stop(stop, [&] { pass_stop.request_stop(); });
   const double started_at_s = get_monotonic_s();
-  const Result<PassOutcome> outcome = run_verification_pass(*plan, pass_stop.get_token());
+  const Result<PassOutcome> outcome = options_.run_pass(*plan, pass_stop.get_token());
   if (pass_stop.stop_requested()) return;
   if (!outcome) {
     record_failure(outcome.error());
@@ -218,7 +218,7 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
 
 // Damage that all members share can show different rows on a primary, which trusts a page's all-visible flag. Each
 // clone would then be discarded in turn as soon as it led.
-bool Verifier::is_repeated_difference(const std::string& difference) const {
+bool Verifier::is_repeated_difference(const Difference& difference) const {
   const std::lock_guard lock(mutex_);
   return state_.is_primary && !replaced_difference_.empty() && replaced_difference_ == difference;
 }

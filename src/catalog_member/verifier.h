@@ -21,6 +21,7 @@ struct VerifierOptions {
   std::function<std::map<std::string, ConnectionParameters>()> get_members;  // Including this one.
   std::function<PeerStates()> get_peer_states;                               // Of the members that answer.
   double interval_s = 0;                                                     // Between periodic passes.
+  std::function<Result<PassOutcome>(const PassPlan&, const std::stop_token&)> run_pass = run_verification_pass;
 };
 
 // Thread-safe. All state except the origin is in memory, so a restart forgets the verification.
@@ -36,7 +37,7 @@ class Verifier {
   void record_copy_number(int64_t copy_number);
   void request_pass();
   // `difference` is set if a comparison has found the damage.
-  void record_damage(const std::string& damage, const std::string& difference = "");
+  void record_damage(const std::string& damage, const Difference& difference = {});
 
   // An operator's decision that the copy of `name` is correct.
   void trust_member(const std::string& name);
@@ -51,7 +52,7 @@ class Verifier {
   void freeze_system_tables(const std::stop_token& stop);
   void verify_if_due(const std::stop_token& stop);
   std::optional<PassPlan> plan_pass();
-  bool is_repeated_difference(const std::string& difference) const;
+  bool is_repeated_difference(const Difference& difference) const;
   void record_failure(const Error& error);
   void record_outcome(const PassOutcome& outcome, double started_at_s);
 
@@ -66,8 +67,8 @@ class Verifier {
   DisputedIds disputed_ids_;
   std::optional<double> verified_at_s_;
   std::map<std::string, int64_t> missed_poll_counts_;  // In a row, by member.
-  std::string damage_difference_;                      // That belongs to state_.damage.
-  std::string replaced_difference_;  // How the previous copy differed from the others, if it was cloned for that.
+  Difference damage_difference_;                       // That belongs to state_.damage.
+  Difference replaced_difference_;  // How the previous copy differed from the others, if it was cloned for that.
   double damaged_at_s_ = 0;
   int failed_pass_count_ = 0;
   double periodic_pass_at_s_ = 0;

@@ -28,7 +28,7 @@ Result<json::object> run_request(std::string_view text) {
   const Comparison result = FTA_TRY(compare_members(request.members.at(0), request.members.at(1), options, {}));
   return json::object{{"first_damage", to_json(result.first_damage)},
                       {"second_damage", to_json(result.second_damage)},
-                      {"difference", result.difference},
+                      {"difference", describe_difference(result.difference)},
                       {"file_ids", to_json(result.file_ids)},
                       {"tape_ids", to_json(result.tape_ids)},
                       {"row_count", result.row_count}};

@@ -29,8 +29,11 @@ MUTATIONS = {
     "keep_stuck_candidate": ("!is_stuck &&", ""),
     # These change the model of the executor.
     "keep_no_fallback": ("if (election.is_held_by_others(state_.position))", ""),
+    "forget_abandoned_position": ("state_.position = previous_copy_.position;", "state_.position = {};"),
     "copy_from_standby": ("|| !upstream_->is_primary()", ""),
 }
+# These are applied too. The fallback copy masks the loss of the abandoned position.
+PREREQUISITES = {"forget_abandoned_position": ["keep_no_fallback"]}
 LIVENESS_MUTATIONS = {"keep_stuck_candidate", "keep_no_fallback"}
 
 
@@ -41,13 +44,16 @@ def compile_source(text: str, object_path: Path) -> Path:
 
 
 def build_mutant(name: str, objects: dict[Path, Path], directory: Path) -> Path:
-    original, replacement = MUTATIONS[name]
-    pattern = re.compile(r"\s+".join(map(re.escape, original.split())))
-    matches = [source for source in SOURCES for _ in pattern.finditer(source.read_text())]
-    if len(matches) != 1:
-        sys.exit(f"the text of mutation {name} occurs {len(matches)} times, expected 1")
-    mutated = compile_source(pattern.sub(replacement, matches[0].read_text()), directory / f"{name}.o")
-    subprocess.run(["g++", *(objects | {matches[0]: mutated}).values(), "-lfmt", "-o", directory / name], check=True)
+    texts: dict[Path, str] = {}
+    for mutation in [*PREREQUISITES.get(name, []), name]:
+        original, replacement = MUTATIONS[mutation]
+        pattern = re.compile(r"\s+".join(map(re.escape, original.split())))
+        matches = [source for source in SOURCES for _ in pattern.finditer(source.read_text())]
+        if len(matches) != 1:
+            sys.exit(f"the text of mutation {mutation} occurs {len(matches)} times, expected 1")
+        texts[matches[0]] = pattern.sub(replacement, texts.get(matches[0]) or matches[0].read_text())
+    mutated = {source: compile_source(text, directory / f"{name}-{source.name}.o") for source, text in texts.items()}
+    subprocess.run(["g++", *(objects | mutated).values(), "-lfmt", "-o", directory / name], check=True)
     return directory / name
 
 
