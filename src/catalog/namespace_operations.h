@@ -50,8 +50,9 @@ struct Entry {
   std::vector<ReplicaLocation> replicas;  // LookUpEntry only: those on live, reconciled nodes.
   std::vector<TapeCopy> tape_copies;      // LookUpEntry with include_details only.
   std::optional<uint32_t> crc32c;         // The same. Absent for an imported file.
+  bool is_pinned = false;                 // The same.
   FTA_FIELDS(Entry, name, is_directory, created_at_s, storage_class, is_protected, file_id, size, adler32, locality,
-             replicas, tape_copies, crc32c)
+             replicas, tape_copies, crc32c, is_pinned)
 };
 
 // Finds a live entry (R9) by path or, if `file_id` is set, by id. Errors: not_found.

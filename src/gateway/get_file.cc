@@ -165,6 +165,11 @@ Status require_disk_copy(const Call& call, const catalog::Entry& entry) {
   const auto code = ErrorCode::not_on_disk;
   if (entry.locality == catalog::Locality::lost) return make_error(code, "{} has no healthy copy", call.path);
   if (!call.principal.has_permission(auth::Permission::stage, call.path)) {
+    // The node returns, or the repair sweep recalls the file, without a request of the caller's.
+    const catalog::LookUpEntry lookup{.file_id = entry.file_id, .include_details = true};
+    if (FTA_TRY(call.gateway.get_catalog().call(lookup)).is_pinned) {
+      return make_error(ErrorCode::unavailable, "{} is pinned, but the node with its disk copy is down", call.path);
+    }
     return make_error(code, "{} is not on disk, and recalling it needs storage.stage", call.path);
   }
   FTA_TRY(call.gateway.get_catalog().call(catalog::StageFiles{

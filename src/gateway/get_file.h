@@ -18,6 +18,7 @@ Status read_ranges(Gateway& gateway, const catalog::Entry& entry, std::span<cons
                    const RangeSink& sink);
 
 // Returns not_on_disk if `entry` has no readable replica, after queueing its recall if the caller may stage it.
+// Any other caller gets `unavailable` if the file is pinned.
 Status require_disk_copy(const Call& call, const catalog::Entry& entry);
 
 Status handle_get(const Call& call);

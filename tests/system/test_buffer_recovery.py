@@ -379,3 +379,23 @@ def test_replica_of_a_file_that_the_catalog_never_issued_halts_the_cluster(undra
     cluster.start("buffer-0")
     wait_until(lambda: cluster.query_catalog("SELECT 1 FROM cluster WHERE halt_reason LIKE '%never issued%'"))
     assert list_replica_files(cluster, "buffer-0") == replica_files != []
+
+
+@pytest.mark.settings(catalog_members=1)
+def test_pinned_file_on_a_starting_node_needs_no_stage_scope_to_return(cluster):
+    token = cluster.create_token("reader", "storage.read:/")
+    cluster.write_file("/file", b"content")
+    cluster.evict(["/file"])
+    check_problem(cluster.get("/file", token=token), 503, "needs storage.stage")
+    cluster.wait_until_staged(cluster.stage(["/file"]))
+    cluster.run_fta("drive", "down", "--all")
+    [(holder,)] = cluster.query_catalog("SELECT name FROM replicas JOIN nodes USING (node_id)")
+    gateway = next(node["url"] for node in cluster.get_nodes("buffer") if node["name"] != holder)
+    with cluster.arm_fault_point("inventory.before_ready", "pause", node_names=[holder]) as point:
+        cluster.kill(holder)
+        cluster.start(holder)
+        point.wait_until_reached()
+        assert check_problem(cluster.get("/file", endpoint=gateway), 503)["type"].endswith("not-on-disk")
+        assert check_problem(cluster.get("/file", endpoint=gateway, token=token), 503)["type"].endswith("unavailable")
+    cluster.wait_until_healthy(holder)
+    assert cluster.read_file("/file", endpoint=gateway, token=token) == b"content"

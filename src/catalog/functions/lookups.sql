@@ -18,6 +18,7 @@ BEGIN
     'storage_class', (SELECT name FROM storage_classes
                       WHERE class_id = (SELECT class_id FROM files WHERE has_key(file_id, id))),
     'crc32c', (SELECT crc32c FROM files WHERE has_key(file_id, id)),
+    'is_pinned', (SELECT is_pinned FROM file_states WHERE has_key(file_id, id)),
     'tape_copies', (
       SELECT jsonb_agg(jsonb_build_object('copy_number', copy_number, 'tape', tape_name, 'position', position,
                                           'library', (SELECT name FROM libraries
