@@ -114,6 +114,9 @@ void add_operator_routes(const node::NodeContext& context, Effect effect) {
   const auto add_route = [&]<class Operation>(std::type_identity<Operation>) {
     const auto handle = [&context, effect](http::Exchange& exchange, const auth::Principal& principal) -> Status {
       const auto operation = FTA_TRY(read_operation<Operation>(exchange, principal, effect));
+      if constexpr (std::same_as<Operation, catalog::RevokeTokens>) {
+        FTA_TRY(context.tokens.check_subject_issuer(operation.name));
+      }
       const json::value response = FTA_TRY(call_operation(context.get_catalog(), operation));
       if (effect == Effect::change) {
         spdlog::info("operator call: user={:?} function={} request={}", principal.subject, Operation::kFunction,

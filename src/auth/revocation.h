@@ -10,6 +10,9 @@ namespace fta::auth {
 
 BOOST_DEFINE_ENUM_CLASS(RevocationKind, token, subject)
 
+// "#" separates an outside issuer from its subject, so the cluster's own subjects cannot contain it.
+inline bool is_outside_subject(std::string_view subject) { return subject.find('#') != subject.npos; }
+
 struct Revocation {
   RevocationKind kind = RevocationKind::token;
   std::string name;         // Principal::token_id or Principal::subject.

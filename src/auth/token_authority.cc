@@ -25,7 +25,7 @@ constexpr size_t kMaxTokenBytes = 16 << 10;
 constexpr size_t kMaxSubjectBytes = 255;
 constexpr size_t kMaxCachedTokens = 8192;
 constexpr double kCacheLifetimeS = 60;  // Bounds the use of a token after its issuer has withdrawn the key.
-constexpr double kClockSkewS = 60;      // Applies to nbf only.
+constexpr double kClockSkewS = 60;      // Applies to nbf, and to an outside issuer's iat.
 constexpr double kMaxLifetimeS = 1e10;
 
 struct JwtHeader {
@@ -79,10 +79,9 @@ bool has_supported_version(const json::value& claims) {
   return version == nullptr || (version->is_string() && version->get_string().starts_with("1."));
 }
 
-// "#" separates an outside issuer from its subject, so the cluster's own subjects cannot contain it.
 Status check_subject(std::string_view subject, bool is_own_issuer) {
   if (subject.empty() || subject.size() > kMaxSubjectBytes || !is_printable_text(subject) ||
-      (is_own_issuer && subject.find('#') != subject.npos)) {
+      (is_own_issuer && is_outside_subject(subject))) {
     return make_error(ErrorCode::invalid_argument, "the subject must be 1 to {} bytes of printable text{}",
                       kMaxSubjectBytes, is_own_issuer ? " without '#'" : "");
   }
@@ -176,6 +175,16 @@ class JwtAuthority final : public TokenAuthority {
     return make_error(ErrorCode::unauthenticated, "the token that obtained this URL has been revoked");
   }
 
+  Status check_subject_issuer(std::string_view subject) const override {
+    if (!is_outside_subject(subject)) return {};
+    std::vector<std::string> prefixes;
+    for (const auto& [name, issuer] : issuers_) {
+      if (subject.starts_with(prefixes.emplace_back(name + "#"))) return {};
+    }
+    return make_error(ErrorCode::invalid_argument, "subject {:?} has no issuer of token_issuers_file; these are [{}]",
+                      subject, fmt::join(prefixes, ", "));
+  }
+
   void set_revocations(const std::vector<Revocation>& revocations) override {
     const std::unique_lock lock(mutex_);
     revoked_token_ids_.clear();
@@ -184,7 +193,8 @@ class JwtAuthority final : public TokenAuthority {
       if (revocation.kind == RevocationKind::token) {
         revoked_token_ids_.insert(revocation.name);
       } else {
-        revoked_until_s_[revocation.name] = revocation.is_blocked ? HUGE_VAL : revocation.revoked_at_s;
+        const double skew_s = is_outside_subject(revocation.name) ? kClockSkewS : 0;
+        revoked_until_s_[revocation.name] = revocation.is_blocked ? HUGE_VAL : revocation.revoked_at_s + skew_s;
       }
     }
   }

@@ -46,6 +46,8 @@ class TokenAuthority {
   virtual Result<Principal> verify_url(std::string_view signature, std::string_view method,
                                        std::string_view resource) const = 0;
 
+  // Fails with `invalid_argument` if `subject` is ISSUER#SUB, and no outside issuer has that name.
+  virtual Status check_subject_issuer(std::string_view subject) const = 0;
   // Replaces all earlier revocations.
   virtual void set_revocations(const std::vector<Revocation>& revocations) = 0;
   // Reads the signing keys again if their file has changed. After a failure the previous keys stay in use.

@@ -289,11 +289,18 @@ TEST_F(TokenTest, UrlSignatureIsBoundToMethodFileAndExpiry) {
   EXPECT_FALSE(authority->verify_url(authority->sign_url(user, "GET", "/7", -2), "GET", "/7"));
 }
 
+TEST_F(TokenTest, OutsideSubjectNeedsAConfiguredIssuer) {
+  EXPECT_TRUE(authority->check_subject_issuer("user"));
+  EXPECT_TRUE(authority->check_subject_issuer(std::string(kIssuer) + "#user#1"));
+  EXPECT_FALSE(authority->check_subject_issuer(std::string(kIssuer) + "/#user"));
+}
+
 TEST_F(TokenTest, RevokedSubjectKeepsOnlyLaterTokensUnlessItIsBlocked) {
   Revocation revocation{.kind = RevocationKind::subject, .name = std::string(kIssuer) + "#user", .revoked_at_s = 100.5};
-  const std::string later_token = create_outside_token({{"iat", 101}});
+  const std::string later_token = create_outside_token({{"iat", 161}});
   authority->set_revocations({revocation});
   EXPECT_THAT(get_rejection(create_outside_token({{"iat", 100}})), HasSubstr("revoked"));
+  EXPECT_THAT(get_rejection(create_outside_token({{"iat", 160}})), HasSubstr("revoked"));  // From a fast clock.
   EXPECT_THAT(get_rejection(create_outside_token()), HasSubstr("revoked"));
   EXPECT_EQ(get_rejection(later_token), "accepted");
   revocation.is_blocked = true;

@@ -60,11 +60,17 @@ Status revoke_tokens(const catalog::RevokeTokens& operation, const Session& sess
   constexpr double kIssueTimeResolutionS = 1;
   const auth::Revocation revocation = FTA_TRY(session.client.call_admin(operation));
   const char* selection = "token";
+  const char* note = "";
   if (operation.kind == auth::RevocationKind::subject) {
     selection = revocation.is_blocked ? "all present and future tokens of" : "the tokens issued so far to";
+    if (!auth::is_outside_subject(revocation.name)) {
+      note = ", of this cluster's own issuer only. A user of an outside issuer is ISSUER#SUB, as in the access log";
+    } else if (!revocation.is_blocked) {
+      note = ", and those of the next minute, because the issuer's clock can be ahead";
+    }
     sleep_for(kIssueTimeResolutionS);  // A token created after this command must have a later `iat`.
   }
-  session.print_outcome(to_json(revocation), fmt::format("Revoked {} {}", selection, revocation.name));
+  session.print_outcome(to_json(revocation), fmt::format("Revoked {} {}{}", selection, revocation.name, note));
   return {};
 }
 

@@ -36,6 +36,7 @@ Result<PathList> read_path_list(const Call& call, auth::Permission permission, U
       list.errors[index] = path.error();
     }
   }
+  if (permission != auth::Permission::poll) call.exchange.get_record().paths = list.paths;
   return list;
 }
 

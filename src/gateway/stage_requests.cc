@@ -110,6 +110,9 @@ Result<std::vector<catalog::StageTarget>> read_stage_targets(const Call& call) {
     return make_error(first_error->code, "files[0]: {}", targets.front().error);
   }
   merge_repeats(targets);
+  for (const catalog::StageTarget& target : targets) {
+    if (target.error.empty()) call.exchange.get_record().paths.push_back(target.path);
+  }
   return targets;
 }
 

@@ -44,6 +44,7 @@ struct ExchangeRecord {
   std::string source;  // The other end of a COPY or MOVE, without credentials.
   std::string destination;
   std::optional<int64_t> copied_bytes;
+  std::vector<std::string> paths;  // The accepted items of a bulk call that changes state.
 };
 
 // One request and its response; used by one thread at a time. Connection failures are `unavailable` or `timeout`.

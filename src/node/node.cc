@@ -17,11 +17,13 @@
 namespace fta::node {
 namespace {
 
+constexpr int64_t kAnonymousLogDivisor = 10;
+
 // Other methods share one label value, so that clients cannot create time series.
 constexpr std::array kMeasuredMethods = {"GET", "HEAD", "PUT", "POST", "DELETE", "PROPFIND", "MKCOL", "MOVE", "COPY"};
 
 // Returns a ServerOptions::on_exchange callback.
-auto create_request_observer(prometheus::Registry& registry, AccessLog& access_log) {
+auto create_request_observer(prometheus::Registry& registry, AccessLog& access_log, AccessLog& anonymous_log) {
   auto& counts = prometheus::BuildCounter()
                      .Name("fta_http_requests_total")
                      .Help("HTTP requests served, by method and status")
@@ -30,12 +32,13 @@ auto create_request_observer(prometheus::Registry& registry, AccessLog& access_l
                         .Name("fta_http_request_duration_seconds")
                         .Help("Time from the first byte of a request to the last byte of its response")
                         .Register(registry);
-  return [&counts, &durations, &access_log](const http::Request& request, const http::ExchangeRecord& record) {
+  return [&counts, &durations, &access_log, &anonymous_log](const http::Request& request,
+                                                            const http::ExchangeRecord& record) {
     static const prometheus::Histogram::BucketBoundaries buckets_s = {0.001, 0.005, 0.025, 0.1, 0.5, 2.5, 10, 60, 300};
     const std::string method = std::ranges::count(kMeasuredMethods, request.method) > 0 ? request.method : "other";
     counts.Add({{"method", method}, {"status", std::to_string(record.status)}}).Increment();
     durations.Add({{"method", method}}, buckets_s).Observe(record.duration_s);
-    access_log.add_exchange(request, record);
+    (record.user.empty() ? anonymous_log : access_log).add_exchange(request, record);
   };
 }
 
@@ -88,7 +91,10 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
     const Status status = refresh_revocations();
     if (!status) spdlog::warn("loading the revocations will be repeated: {}", status.error().message);
   });
-  node->access_log_.emplace(log_directory / "access" / (node_config.name + ".jsonl"), settings.access_log_max_bytes);
+  const int64_t anonymous_bytes = settings.access_log_max_bytes / kAnonymousLogDivisor;
+  const std::string log_prefix = log_directory / "access" / node_config.name;
+  node->access_log_.emplace(log_prefix + ".jsonl", settings.access_log_max_bytes - anonymous_bytes);
+  node->anonymous_log_.emplace(log_prefix + ".anonymous.jsonl", anonymous_bytes);
   node->context_.emplace(NodeContext{node->config_, node->node_config_, *node->membership_, node->router_,
                                      node->client_, *node->tokens_, node->metrics_});
   add_monitoring_routes(node->get_context());
@@ -110,7 +116,7 @@ Result<std::unique_ptr<http::Server>> Node::start_server() {
                               .tls_key_file = settings.tls_key_file,
                               .tls_ca_file = settings.tls_ca_file,
                               .allow_plaintext = settings.allow_plaintext,
-                              .on_exchange = create_request_observer(metrics_, *access_log_)},
+                              .on_exchange = create_request_observer(metrics_, *access_log_, *anonymous_log_)},
                              handle_request);
 }
 

@@ -33,6 +33,7 @@ class Node {
   http::Router router_;
   std::optional<NodeContext> context_;
   std::optional<AccessLog> access_log_;
+  std::optional<AccessLog> anonymous_log_;  // Separate, so that clients without a token cannot displace users' lines.
   std::optional<Credentials> credentials_;
   std::jthread revocation_follower_;
 };

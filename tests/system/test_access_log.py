@@ -49,11 +49,30 @@ def test_every_request_is_logged_once_with_its_user_and_without_credentials(clus
     assert locations and not any(secret in json.dumps(lines) for secret in secrets)
 
 
+def test_bulk_calls_that_change_state_log_their_paths(cluster):
+    def get_logged_paths():
+        return {line["path"].split("/")[3]: (line.get("path_count"), line.get("paths"))
+                for line in cluster.read_access_log() if line["path"].startswith("/api/v1/")}
+
+    paths, many_paths = ["/a b", "/c"], [f"/{index}" + "x" * 200 for index in range(1000)]
+    cluster.release(cluster.stage([*paths, "/../malformed"]), paths)
+    cluster.get_archive_info(paths)
+    assert cluster.post_paths("/api/v1/delete", many_paths).ok
+    wait_until(lambda: len(get_logged_paths()) == 4)
+    logged = get_logged_paths()
+    path_count, first_paths = logged.pop("delete")
+    assert logged == {"stage": (2, ["/a%20b", "/c"]), "release": (2, ["/a%20b", "/c"]), "archiveinfo": (None, None)}
+    assert path_count == 1000 and 300 < len(first_paths) < 330 and first_paths == many_paths[:len(first_paths)]
+
+
 def test_log_is_bounded_and_its_failure_only_raises_an_alarm(cluster):
     log_directory = cluster.directory / "logs/access"
     for index in range(400):
-        cluster.get(f"/{index}/" + "x" * 4000, token="")
-    wait_until(lambda: any(line["path"].startswith("/399/") for line in cluster.read_access_log()))
+        cluster.get(f"/{index}/" + "x" * 4000)
+    for index in range(400):
+        cluster.get(f"/anonymous-{index}/" + "x" * 4000, token="")
+    wait_until(lambda: {"399", "anonymous-399"} <= {line["path"].split("/")[1] for line in cluster.read_access_log()},
+               description="the last lines of both clients")
     assert 800_000 < sum(path.stat().st_size for path in log_directory.iterdir()) <= 1_000_000
     shutil.rmtree(log_directory)
     log_directory.touch()

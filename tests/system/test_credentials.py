@@ -62,6 +62,7 @@ def test_revocation_stops_tokens_and_their_signed_urls_and_nobody_else(cluster):
         wait_for_status(cluster, new_token, 200)
         assert get_statuses(cluster, tokens[0]) == {401}
         for arguments, message in [(["first.m.last"], "--subject"), (["--id", "12"], "32 hexadecimal"), ([], "TOKEN"),
+                                   (["--subject", "https://issuer.invalid#alice"], "token_issuers_file"),
                                    (["--subject", "node:buffer-0"], "rotate the signing key")]:
             assert message in cluster.run_fta("token", "revoke", *arguments, check=False).stderr
 

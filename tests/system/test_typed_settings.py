@@ -2,6 +2,7 @@
 
 import os
 
+from client_load import run_client_load
 from harness import DEFAULT_SETTINGS, run_fta
 from test_inventory_changes import start_host
 from test_launcher import INVENTORY_HOST
@@ -21,7 +22,8 @@ def test_deleting_a_line_undoes_it(make_cluster, tmp_path):
     assert (settings["log_level"], settings["pin_lifetime_s"], settings["site_name"]) == ("info", 172_800, "first")
 
     path.write_text(text)
-    result = cluster.run_fta("cluster", "up", "--config", path, check=False)
+    with run_client_load(cluster):
+        result = cluster.run_fta("cluster", "up", "--config", path, check=False)
     assert result.returncode == 1 and 'site_name: "first" -> "fta"' in result.stderr
     cluster.down()
     settings = cluster.up("--config", path).config["settings"]
@@ -45,9 +47,10 @@ def test_inventory_accepts_any_case_and_up_reports_an_edit_until_the_restart(mak
     for index in range(3):
         start_host(tmp_path, index, *["--wait"] * (index == 2))
     host = hosts[0]
-    host.write_file("/file", b"content")
-    host.evict(["/file"])
-    assert host.recall(["/file"]) == {"/file": b"content"}
+    with run_client_load(host):
+        host.write_file("/file", b"content")
+        host.evict(["/file"])
+        assert host.recall(["/file"]) == {"/file": b"content"}
     assert {tape["library"] for tape in host.run_fta_json("tape", "ls")} == {"TS4500", "SL8500_East", "ts4500"}
 
     def get_site_name():
