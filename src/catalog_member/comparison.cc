@@ -161,7 +161,9 @@ class ComparisonPass {
     const std::vector<Step> steps = FTA_TRY(plan_steps(members, relations));
     FTA_TRY(run_steps(steps, options_, stop_,
                       [&](size_t thread_index, const Step& step) { return compare_step(pairs_[thread_index], step); }));
-    // After a failover the members' histories can have forked, and WAL positions no longer order their reads.
+    // After a failover the members' histories can have forked, and WAL positions no longer order their reads. That can
+    // only invent a difference: a damaged item is unmatched in any order of the reads.
+    if (result_.difference.empty()) return {};
     return run_check(members, "pg_wal", [&](bool) -> Status {
       if (FTA_TRY(members.query_texts(kLatestTimelineSql)) == timelines) return {};
       return make_error(ErrorCode::unavailable, "a new timeline began during the pass");

@@ -44,9 +44,9 @@ Status install_extensions(const ConnectionParameters& primary, const std::stop_t
 
 // Compares the visible rows of all tables, the sequences, the index pages and the transaction statuses of two members,
 // which can be under writes. Each is a primary or a hot standby, and both must be on one WAL history. Fails with
-// `unavailable` if a member does not answer, does not replay up to the other's position, or learns of a new timeline
-// during the pass. Writes no row, but commits empty local transactions on a primary. Two standbys leave out a table
-// that unfinished DDL has locked.
+// `unavailable` if a member does not answer, does not replay up to the other's position, or differs and has learnt of a
+// new timeline during the pass. Writes no row, but commits empty local transactions on a primary. Two standbys leave
+// out a table that unfinished DDL has locked.
 Result<Comparison> compare_members(const ConnectionParameters& first, const ConnectionParameters& second,
                                    const PassOptions& options, const std::stop_token& stop);
 

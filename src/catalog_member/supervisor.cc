@@ -176,6 +176,7 @@ void Supervisor::report_state(const ExecutorState& state) {
   server.is_disk_full = directory_.is_disk_full();
   verifier_.record_copy_number(server.copy_number);
   server.is_verified = verifier_.get_state().is_verified;
+  catalog_server_->set_verified(server.is_verified);
   runner_->update_election([&](Election& election) { election.record_server_state(server); });
   {
     const std::lock_guard lock(mutex_);

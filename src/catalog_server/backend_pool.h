@@ -25,6 +25,9 @@ class BackendPool {
   // Prefers the free backend that has run `affinity` most recently, because each backend plans its own statements.
   void start_job(const std::string& affinity, Job job);
 
+  // While it is false, backends are connected only for a job.
+  void set_warm_up_enabled(bool is_enabled) { is_warm_up_enabled_ = is_enabled; }
+
  private:
   struct Backend {
     std::unique_ptr<catalog::Connection> connection;  // For its thread only, as is is_warm.
@@ -40,6 +43,7 @@ class BackendPool {
 
   const std::map<std::string, std::string> parameters_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_warm_up_enabled_ = false;
   std::mutex mutex_;
   std::deque<Backend> backends_;
   std::deque<Job> waiting_jobs_;  // Only while the jobs of an ended term still hold backends.

@@ -25,6 +25,9 @@ class Server {
   // Does not wait for PostgreSQL or for a client. A role that has not changed costs nothing.
   void set_role(const MemberRole& role);
 
+  // Only a verified member can be promoted. Until then, warming up backends would take CPU time from its verification.
+  void set_verified(bool is_verified) { pool_.set_warm_up_enabled(is_verified); }
+
   // Returns for how long a network thread has not run or, on the primary, nothing has committed, a backend has hung or
   // the start of the term is overdue. It takes no lock.
   double get_stall_s() const;
