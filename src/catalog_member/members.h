@@ -52,7 +52,6 @@ class Members {
   const std::vector<NodeConfig>& get_backup_nodes() const { return backup_nodes_; }
   const http::Client& get_client() const { return client_; }
   bool has_tls() const { return !settings_.tls_certificate_file.empty(); }
-  bool is_majority(size_t count) const { return count > get_nodes().size() / 2; }
 
   // Returns nullptr for an unknown name. The result stays valid after set_nodes.
   const NodeConfig* find_node(std::string_view name) const;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "auth/crypto.h"
+#include "catalog_member/copy_replacement.h"
 #include "catalog_member/member_certificates.h"
 #include "catalog_member/member_process.h"
 #include "catalog_member/order_executor.h"
@@ -18,8 +19,6 @@
 namespace fta::catalog_member {
 namespace {
 
-constexpr int kRebuildStallCount = 2;  // The first stall only restarts the member.
-constexpr int kMaxDeferredStallCount = 4;
 constexpr size_t kMaxRequestBytes = 1 << 16;
 constexpr double kUnreachableTimeoutS = 10;
 
@@ -224,31 +223,9 @@ MemberState Supervisor::get_member_state() {
   return state;
 }
 
-// The primary has every acknowledged commit. But even a damaged or stalled copy holds WAL, and can be the only other
-// one.
 bool Supervisor::should_replace_copy(const std::string& primary, int stall_count) {
-  const bool is_damaged = !verifier_.get_state().damage.empty();
-  if (!is_damaged && stall_count < kRebuildStallCount) return false;
-  const auto states = members_.get_states();
-  if (!states.contains(primary) || !describe_finding(states.at(primary).verification).empty()) return false;
-  if (stall_count < kRebuildStallCount) {
-    const auto is_verified = [](const auto& entry) {
-      return entry.second.is_current && entry.second.verification.is_verified;
-    };
-    const auto has_damage = [](const auto& entry) {
-      return entry.second.is_current && !entry.second.verification.damage.empty();
-    };
-    const auto verified_count = std::ranges::count_if(states, is_verified);
-    if (members_.is_majority(verified_count)) return true;
-    // Copies from a damaged primary can leave most members damaged. The first goes while all others confirm commits.
-    const auto first_damaged = std::ranges::find_if(states, has_damage);
-    return is_verified(*states.find(primary)) && first_damaged != states.end() && first_damaged->first == node_.name &&
-           verified_count + std::ranges::count_if(states, has_damage) == std::ssize(states.at(primary).member_names);
-  }
-  return stall_count >= kMaxDeferredStallCount || std::ranges::none_of(states, [&](const auto& entry) {
-           const bool is_catching_up = !entry.second.is_current && entry.second.stall_count == 0;
-           return entry.first != node_.name && entry.first != primary && is_catching_up;
-         });
+  if (verifier_.get_state().damage.empty() && stall_count < kRebuildStallCount) return false;
+  return can_discard_copy(node_.name, stall_count, primary, members_.get_states());
 }
 
 }  // namespace
