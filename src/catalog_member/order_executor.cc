@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "catalog_member/copy_origin.h"
+#include "catalog_member/rewind_wal.h"
 #include "catalog_member/upstream.h"
 #include "catalog_member/wal_transfer.h"
 #include "common/clock.h"
@@ -242,6 +243,7 @@ Status OrderExecutor::follow_primary() {
 Status OrderExecutor::rewind_copy(const NodeConfig& source, catalog::Connection& connection) {
   spdlog::info("rewinding to the timeline of {}", source.name);
   const int64_t timeline = state_.server.position.timeline;
+  FTA_TRY(install_wal_filter(connection));
   // pg_rewind takes the timeline of the source from its last checkpoint.
   FTA_TRY(connection.execute_sql("CHECKPOINT", {}, [&] { return is_order_obsolete(); }));
   postgresql_.request_shutdown();
@@ -252,8 +254,12 @@ Status OrderExecutor::rewind_copy(const NodeConfig& source, catalog::Connection&
   const CopyOrigin record = read_copy_origin(postgresql_.get_data_path());
   // The WAL after the fork was never committed.
   const auto later_fork = std::ranges::upper_bound(history.forks, state_.server.position);
-  FTA_TRY(abandon_copy(later_fork == history.forks.begin() ? WalPosition() : *std::prev(later_fork)));
-  FTA_TRY(postgresql_.rewind_data(source, timeline, std::bind_front(&OrderExecutor::run_copy_program, this)));
+  const WalPosition fork = later_fork == history.forks.begin() ? WalPosition() : *std::prev(later_fork);
+  FTA_TRY(abandon_copy(fork));
+  // A timeline that is no ancestor of the source's can have left its history before `fork`.
+  const WalPosition shared_end = fork.timeline == timeline ? fork : WalPosition();
+  FTA_TRY(
+      postgresql_.rewind_data(source, timeline, shared_end, std::bind_front(&OrderExecutor::run_copy_program, this)));
   if (!read_upstream_history(connection, "")) return {};
   // It must be verified again, but keeps most of its own pages, so it remains a witness for the primary.
   FTA_TRY(write_copy_origin(postgresql_.get_data_path(), {.origin = record.origin}));

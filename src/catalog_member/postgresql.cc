@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "catalog_member/control_file.h"
+#include "catalog_member/rewind_wal.h"
 #include "catalog_member/server_parameters.h"
 #include "catalog_member/wal_directory.h"
 #include "common/clock.h"
@@ -20,6 +21,7 @@ constexpr double kShutdownTimeoutS = 5;
 constexpr size_t kMaxNameLength = 63;  // PostgreSQL truncates a longer application_name.
 constexpr const char* kAbandonedPositionFile = "abandoned-position.json";
 constexpr const char* kIncompleteFallbackDirectory = "postgresql.fallback.incomplete";
+constexpr const char* kSharedWalDirectory = "postgresql.shared-wal";  // Exists during a rewind.
 // A primary that has restarted can have an old disk.
 constexpr const char* kPrimaryOnly = "target_session_attrs=primary";
 constexpr const char* kRoleFile = "role.conf";
@@ -133,6 +135,7 @@ Status Postgresql::initialize_data_directory() {
 
 Status Postgresql::discard_data() {
   FTA_TRY(begin_change());
+  FTA_TRY(directory_.remove(kSharedWalDirectory));
   return directory_.remove(kDataDirectory);
 }
 
@@ -215,13 +218,22 @@ std::vector<std::string> Postgresql::make_clone_command(const NodeConfig& source
           make_peer_connection_string(source, kUnconfirmingName) + kPrimaryOnly};
 }
 
-Status Postgresql::rewind_data(const NodeConfig& source, int64_t timeline, const ProgramRunner& run_program) const {
+Status Postgresql::rewind_data(const NodeConfig& source, int64_t timeline, const WalPosition& fork,
+                               const ProgramRunner& run_program) const {
   const std::string control_path = directory_.get_path(make_data_path("global/pg_control"));
   const std::string original = FTA_TRY(read_file(control_path));
   const std::string edited = FTA_TRY(set_checkpoint_timeline(original, static_cast<uint32_t>(timeline)));
   FTA_TRY(replace_file(control_path, edited));
+  const std::string shared_wal_path = directory_.get_path(kSharedWalDirectory);
+  FTA_TRY(directory_.remove(kSharedWalDirectory));
+  FTA_TRY(create_synced_directories(shared_wal_path));
+  FTA_TRY(link_segments_before(fork, get_wal_path(), shared_wal_path));
   FTA_TRY(run_program({get_program("pg_rewind"), "--target-pgdata", get_data_path(), "--source-server",
-                       make_peer_connection_string(source, kUnconfirmingName)}));
+                       make_peer_connection_string(source, kUnconfirmingName) +
+                           catalog::format_connection_string({{"options", make_wal_filter_options(fork)}})}));
+  FTA_TRY(link_segments_before(fork, shared_wal_path, get_wal_path()));
+  FTA_TRY(sync_directory(get_wal_path()));
+  FTA_TRY(directory_.remove(kSharedWalDirectory));
   // pg_rewind replaces the file, unless it finds nothing to undo.
   return FTA_TRY(read_file(control_path)) == edited ? replace_file(control_path, original) : Status();
 }

@@ -81,7 +81,9 @@ class Postgresql {
   }
   std::vector<std::string> make_clone_command(const NodeConfig& source) const;
   // Precondition: the server has shut down cleanly with its last record on `timeline`, and a change has begun.
-  Status rewind_data(const NodeConfig& source, int64_t timeline, const ProgramRunner& run_program) const;
+  // Its WAL is the source's up to `fork`.
+  Status rewind_data(const NodeConfig& source, int64_t timeline, const WalPosition& fork,
+                     const ProgramRunner& run_program) const;
 
   // Starts the server as a standby that confirms no commit. A crashed primary thus recovers without writing WAL, which
   // on an old disk would fork its timeline. Precondition: kill_server has succeeded.

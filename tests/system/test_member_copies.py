@@ -37,6 +37,22 @@ def test_member_without_a_checkpoint_in_its_term_is_rewound_and_stays_independen
     assert json.loads((catalog.get_data_directory(name) / "postgresql/fta_origin.json").read_text())["origin"] == name
 
 
+def test_rewind_keeps_a_segment_before_the_fork_instead_of_copying_it(catalog):
+    catalog.insert_rows(1)
+    segment_name = catalog.get_member().query("SELECT pg_walfile_name(pg_switch_wal())")[0][0]
+    catalog.write_checkpoints(catalog.get_roles()[1])
+    catalog.insert_rows(1)
+    name = fork_primary(catalog)
+    segment_path = catalog.get_data_directory(name) / "postgresql/pg_wal" / segment_name
+    modified_at_ns = segment_path.stat().st_mtime_ns
+    log_length = len(catalog.read_log(name))
+    catalog.start(name)
+    catalog.check_recovery()
+    assert "rewinding" in catalog.read_log(name)[log_length:] and "cloning" not in catalog.read_log(name)[log_length:]
+    assert -1 not in catalog.read_ids(name)
+    assert segment_path.stat().st_mtime_ns == modified_at_ns
+
+
 def test_old_disk_during_the_clone_of_the_other_holder_loses_no_commit(catalog):
     primary, cloned, absent = catalog.get_roles()
     catalog.copy_disk(primary)
