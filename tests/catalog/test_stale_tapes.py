@@ -53,6 +53,7 @@ def test_row_from_before_a_reuse_is_restored(catalog):
         assert is_disputed(clone, 1)
         clone.maintain()
         assert list_tape_ends(clone) == list_tape_ends(catalog)
+        assert not [notice for notice in clone.connection.notices if notice.startswith("WARNING")]
 
 
 def test_row_whose_batch_is_hidden_is_disputed_and_not_restored(catalog):

@@ -63,7 +63,7 @@ BEGIN
                    oldest_delete_at_s = coalesce(oldest_delete_at_s, get_time())
   WHERE has_key(tape_id, tape.tape_id);
   PERFORM start_sweep(tape.tape_id);
-  RAISE WARNING 'restored the stale row of tape %', tape.name;
+  RAISE LOG 'restored the stale row of tape %', tape.name;  -- A warning would mean that the commit is in doubt (R1).
 END $$;
 
 -- Restores all rows on each page that has a row of tape_ids behind its second record. The others can lack deletes.
