@@ -29,18 +29,10 @@ def list_possible_paths(put: Record, moves: list[Record]) -> set[str]:
     return paths
 
 
-def list_moves(history: list[Record], repeats: list[Record]) -> list[Record]:
-    """Includes the successful moves among `repeats`, which may have been executed again."""
-    moves = {move["id"]: move for move in select_operations(history, "move")}
-    return [*moves.values(), *({**moves[replay["original_id"]], "start_s": replay["start_s"], "end_s": replay["end_s"]}
-                               for replay in repeats
-                               if replay["original_id"] in moves and has_status(replay["result"], 201))]
-
-
-def check_file_identities(history: list[Record], repeats: list[Record], versions: Versions) -> Iterator[Violation]:
+def check_file_identities(history: list[Record], versions: Versions) -> Iterator[Violation]:
     """A stale name gives a file that once had that name. Any other file is another file's bytes."""
     moves = collections.defaultdict(list)
-    for move in list_moves(history, repeats):
+    for move in select_operations(history, "move"):
         moves[get_group(move["path"])].append(move)
     for read in select_operations(history, "get", "signed_get", "head", "stat"):
         for attempt in read["attempts"]:
@@ -112,20 +104,16 @@ def remove_groups(history: list[Record], groups: set[str]) -> list[Record]:
 
 def check_damage_history(history: list[Record], summaries: list[Record]) -> list[Violation]:
     versions = Versions(history)
-    violations = list(check_kept_files(history, versions))
+    violations = [*check_kept_files(history, versions), *check_file_identities(history, versions)]
     if not (exposures := select_events(history, "exposure")):
-        return [*violations, *check_file_identities(history, [], versions), *check_history(history, summaries)]
+        return [*violations, *check_history(history, summaries)]
     has_spread = bool(select_events(history, "damage_reported"))
     covered, others = split_history(history, exposures[0]["start_s"],
                                     math.inf if has_spread else exposures[0]["time_s"])
-    if exposures[0]["can_hide_request_keys"]:
-        allowed_repeats = select_operations(covered, "replay")
-    else:
-        allowed_repeats = list_executed_repeats(history, covered, "put")
-        violations += [Violation("repeated_change", str(repeat))
-                       for repeat in list_executed_repeats(history, covered, "move", "delete", "bulk_delete")]
+    allowed_repeats = list_executed_repeats(history, covered, "put")
+    violations += [Violation("repeated_change", str(repeat))
+                   for repeat in list_executed_repeats(history, covered, "move", "delete", "bulk_delete")]
     changed_groups = {get_group(change["path"]) for change in select_operations(covered, *MUTATIONS) + allowed_repeats}
     return [*violations, *check_safety(history, versions), *check_records(others, versions),
-            *check_file_identities(history, allowed_repeats, versions), *check_put_statuses(covered),
-            *check_linearizability(remove_groups(others, changed_groups), versions),
+            *check_put_statuses(covered), *check_linearizability(remove_groups(others, changed_groups), versions),
             *(check_nodes(summaries) if has_spread else check_final_state(history, versions, summaries))]

@@ -17,7 +17,7 @@ import psycopg2
 from damage_checks import check_damage_history
 from fault_schedule import CLIENT_COUNT
 from final_state import record_final_state
-from history import Record, Recorder, load_history, select_events, select_operations, wait_until
+from history import Record, Recorder, load_history, select_operations, wait_until
 from injector import Injector
 from member_damage import DAMAGE_KINDS, ELECTION_TIMEOUT_S, STRUCTURES, MemberDamage, open_member, wait_for_primary
 from recording_client import RecordingClient, Request, has_status
@@ -101,8 +101,7 @@ class KeptFiles:
                                         is_recursive=False)
             if not operation["result"]:
                 return
-            user.mutate("put", path=path, is_exclusive=False, size=FILE_BYTES, content_seed=f"newer {path}",
-                        is_repeat_target=True)
+            user.mutate("put", path=path, is_exclusive=False, size=FILE_BYTES, content_seed=f"newer {path}")
             self._superseded_operations.setdefault(group, []).append(operation)
 
     def _run_in_groups(self, groups: range, action: Callable[[SimulatedUser, str], object]) -> None:
@@ -114,11 +113,9 @@ class KeptFiles:
 
 
 def list_kept_file_ids(history: list[Record]) -> list[int]:
-    are_repeats_allowed = any(exposure["can_hide_request_keys"] for exposure in select_events(history, "exposure"))
     return [get_file_id(put["result"]) for put in select_operations(history, "put")
             if has_status(put["result"], 201) and put["path"].split("/")[2].startswith(("kept-", "once-")) and
-            not put["path"].endswith("/deleted") and not put.get("is_superseded") and
-            not (are_repeats_allowed and put.get("is_repeat_target"))]
+            not put["path"].endswith("/deleted") and not put.get("is_superseded")]
 
 
 def vacuum_catalog(injector: Injector) -> None:
@@ -126,15 +123,6 @@ def vacuum_catalog(injector: Injector) -> None:
     if primary := wait_for_primary(injector.cluster, ELECTION_TIMEOUT_S):
         with contextlib.suppress(psycopg2.Error):
             open_member(injector.cluster, primary).query("VACUUM")
-
-
-def clear_halt_after_pass(damage: MemberDamage) -> None:
-    cluster = damage.injector.cluster
-    if damage.wait_until_verified() and (
-            halted_nodes := [node for node in cluster.list_nodes() if not cluster.is_running(node)]):
-        damage.injector.client.recorder.append("member_damage", outcome="running, needed clear-halt")
-        cluster.run_launcher("catalog-0", "clear-halt")
-        cluster.change_nodes("start", halted_nodes)
 
 
 def inject_damage(injector: Injector, generator: random.Random, kind: str, structure: str, table: str | None) -> bool:
@@ -161,8 +149,7 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
         if not (has_led := damage.was_primary()) and is_steered:
             exposure_start_s = time.monotonic()
             has_led = damage.steer_leadership()
-        recovery = pool.submit(clear_halt_after_pass if has_led and damage.can_halt_cluster() else
-                               MemberDamage.wait_until_verified, damage)
+        recovery = pool.submit(damage.wait_until_verified)
         if is_vacuumed:  # First, because a read marks the index entries of missing rows as dead.
             vacuum_catalog(injector)
         else:
@@ -175,8 +162,7 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
             suspension.close()
         recovery.result()
         if is_exposed := has_led and not damage.is_caught_by_checksum():
-            injector.client.recorder.append("exposure", start_s=exposure_start_s,
-                                            can_hide_request_keys=damage.can_hide_request_keys())
+            injector.client.recorder.append("exposure", start_s=exposure_start_s)
         files.repeat_requests()
         files.read_files()
         if are_drives_down:

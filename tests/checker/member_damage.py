@@ -71,14 +71,6 @@ class MemberDamage:
     def is_caught_by_checksum(self) -> bool:
         return self.kind == "changed_byte" and self.structure != "pg_xact"
 
-    def can_halt_cluster(self) -> bool:
-        """A stale page of `tapes` looks like an older catalog."""
-        return (self.kind, self.structure, self._target.relation) == ("stale_page", "table", "tapes")
-
-    def can_hide_request_keys(self) -> bool:
-        """A cleared commit bit can hide both records of a request; see docs/damaged-records.md."""
-        return self.kind == "changed_byte" and not self.is_caught_by_checksum()
-
     def was_primary(self) -> bool:
         return self._member == self._primary
 
@@ -242,9 +234,8 @@ def damage_stopped_member(structure: str, injector: Injector, generator: random.
         fault_id = damage.apply_while_stopped(members if restarts_all else [name])
         outcome = "led with the page" if damage.steer_leadership() and damage.is_on_disk() else "did not lead with it"
     injector.client.recorder.append("member_damage", outcome=f"stopped, {outcome}")
-    # A stale page can have the same visible rows, and hint bits can make pg_xact irrelevant.
-    if damage.wait_until_verified() and kind != "stale_page" and structure != "pg_xact" and (
-            damage.is_on_disk() and damage.survives_checkpoint()):
+    # A stale page can have the same visible rows, or the same commits.
+    if damage.wait_until_verified() and kind != "stale_page" and damage.is_on_disk() and damage.survives_checkpoint():
         injector.client.recorder.report("undetected_damage", f"{name} is verified with the damage of fault {fault_id}")
     return fault_id
 

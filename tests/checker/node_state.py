@@ -11,7 +11,9 @@ from cluster import BIN_DIRECTORY, has_member_verification, run_command
 from history import Record, Violation
 
 MIN_MEMBER_COUNT = 3
-FATAL_LOG_LINE = re.compile(r"^.*((ERROR|WARNING): \w+Sanitizer|: runtime error: |invariant violated).*", re.MULTILINE)
+# `invariant violated for index "NAME"` is amcheck's report of a damaged index, which a member logs and repairs.
+FATAL_LOG_LINE = re.compile(
+    r'^.*((ERROR|WARNING): \w+Sanitizer|: runtime error: |invariant violated(?! for index ")).*', re.MULTILINE)
 
 
 def describe_nodes(launcher_directories: Iterable[pathlib.Path]) -> list[Record]:

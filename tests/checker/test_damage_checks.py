@@ -6,8 +6,7 @@ from damage_checks import check_damage_history
 from test_history_checks import (FINAL_RECORDS, MOVE_DIRECTORY, OTHER_PATH, PATH, create_attempt, create_segment, get,
                                  get_content, get_headers, put, replay, respond, sample_status, stat)
 
-EXPOSURE = {"event": "exposure", "start_s": 10, "time_s": 20, "can_hide_request_keys": False}
-CLEARED_BIT_EXPOSURE = {**EXPOSURE, "can_hide_request_keys": True}
+EXPOSURE = {"event": "exposure", "start_s": 10, "time_s": 20}
 REPORT = {"event": "damage_reported"}
 FOREIGN_PATH = "/root/other-group/a/f0"
 
@@ -26,9 +25,9 @@ def read_repeated_upload(path=PATH, content_seed=2):
     return [*replay(original, create_attempt(11, 201, get_headers(2))), get(12, 2, path), EXPOSURE]
 
 
-def read_after_repeated_move(status, exposure=CLEARED_BIT_EXPOSURE):
+def read_after_repeated_move(status):
     return [*replay(respond("move", 0, 404, **MOVE_DIRECTORY), create_attempt(11, status)), put(1, 1),
-            get(12, 1, OTHER_PATH), exposure]
+            get(12, 1, OTHER_PATH), EXPOSURE]
 
 
 HISTORIES = {
@@ -56,8 +55,7 @@ HISTORIES = {
     "file of a repeat": (read_repeated_upload(), []),
     "file of a repeat under another name": (read_repeated_upload(FOREIGN_PATH), ["wrong_file"]),
     "file of a repeat with other bytes": (read_repeated_upload(content_seed=3), ["wrong_bytes"]),
-    "name from a repeated move": (read_after_repeated_move(201), []),
-    "repeated move without a cleared bit": (read_after_repeated_move(201, EXPOSURE), ["repeated_change", "wrong_file"]),
+    "name from a repeated move": (read_after_repeated_move(201), ["repeated_change", "wrong_file"]),
     "repeated delete gets an error": ([*replay(respond("delete", 0, 404), create_attempt(11, 503)), EXPOSURE], []),
     "repeated delete has another outcome": (
         [*replay(respond("delete", 0, 404), create_attempt(11, 204)), EXPOSURE], ["repeated_change"]),
