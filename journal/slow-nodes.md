@@ -39,7 +39,7 @@ found one of 50 Mbit/s after 5.5 s.
 
 - A replacement copy runs at the full rate of its link. For the 10 to 15 s that it took, the p99 of small PUTs on that
   gateway was 2 to 2.5 times the quiet median. Pacing the copy would lengthen the time with one replica, and was not tried.
-- Clients choose their gateway, and nothing moves them away from a slow one.
+- Nothing moves a download away from a slow gateway, or work away from a slow tape server.
 
 ## A replacement over one connection
 
@@ -57,3 +57,11 @@ the one remaining link, so this layout cannot show the copy's own cost; a larger
 
 The patch also slows the client so that it ends with the copy. Without that, a failure late in a 10 GB upload can leave the
 client waiting for longer than its 60 s timeout (calculated for 130 MB/s, not observed); it then sends the file again.
+
+## A gateway that turns slow in mid-upload
+
+`Prefer: fast-gateway` was checked only before the body. In the [run on 500 machines](large-run.md), the six slowest PUTs, 84 to
+136 s against a median of 17.5, were from clients of a gateway that had just begun to stall. The gateway now checks before each
+block, until three quarters have arrived: a node is slow at a quarter of the others' speed, so the last quarter costs as much
+as a whole new upload. The server discards input for up to 30 s after a refusal, so the client also had to notice the
+half-closed connection while it sends.

@@ -175,6 +175,22 @@ TEST_F(SilentServerTest, UploadWaitsForAProcessThatDoesNotRead) {
   EXPECT_EQ(get_header_values("Host").size(), 1);
 }
 
+TEST_F(ClientTest, UploadStopsSendingWhenTheServerRefusesInMidBody) {
+  script_ = {[](http::Exchange& exchange) -> Status {
+    FTA_TRY(read_one_byte(exchange));
+    return make_error(ErrorCode::permission_denied, "scripted");
+  }};
+  constexpr int64_t kSize = int64_t{4} << 30;
+  int64_t last_offset = 0;
+  const auto source = [&](int64_t offset, std::span<char> buffer) -> Status {
+    std::ranges::fill(buffer, 'a');
+    last_offset = offset;
+    return {};
+  };
+  EXPECT_EQ(client_->put_file({"/file", kSize, source}).error().code, ErrorCode::permission_denied);
+  EXPECT_LT(last_offset, kSize / 2);
+}
+
 TEST_F(ClientTest, UploadDetectsAnotherStoredChecksum) {
   script_ = {store_content("extra")};
   EXPECT_EQ(upload_text().error().code, ErrorCode::digest_mismatch);

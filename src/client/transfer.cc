@@ -33,6 +33,8 @@ Status send_content(http::Stream& stream, const Upload& upload, Attempt& attempt
   Block block(std::min(upload.size, kBlockBytes));
   uint32_t running_adler32 = kInitialAdler32;
   for (int64_t offset = 0; offset < upload.size;) {
+    if (offset > 0 && stream.has_server_closed())
+      return make_error(ErrorCode::unavailable, "the server ended the upload");
     const std::span<char> buffer = block.get_prefix(upload.size - offset);
     Status status = upload.source(offset, buffer);
     attempt.is_final = !status;

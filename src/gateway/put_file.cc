@@ -173,8 +173,13 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
   const auto parse_trailers = [&] {
     return http::parse_trailer_claims(claims, call.exchange.get_trailers(), http::MessageKind::request);
   };
+  const int64_t size = call.exchange.get_request().content_length.value_or(0);
+  int64_t received_bytes = 0;
   const auto read_body = [&](std::span<char> buffer) -> Result<size_t> {
+    // The whole file passes through a healthy gateway sooner than a quarter of it passes through a slow one.
+    if (received_bytes < size - size / 4) FTA_TRY(check_gateway_speed(call));
     auto length = call.exchange.read_batch(buffer);
+    received_bytes += length.value_or(0);
     if (length || length.error().code != ErrorCode::unavailable) return length;
     return make_error(ErrorCode::invalid_argument, "the request body is incomplete: {}", length.error().message);
   };

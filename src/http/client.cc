@@ -162,6 +162,8 @@ class PooledStream final : public Stream {
     return connection_->write_body(parts);
   }
 
+  bool has_server_closed() const override { return connection_->get_socket().is_peer_closed(); }
+
   Status finish_request() override {
     FTA_TRY(begin_write());
     FTA_TRY(connection_->finish_message());

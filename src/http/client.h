@@ -43,6 +43,9 @@ class Stream {
   // After a failed write, read_response can still return the refusal that caused it.
   virtual Status write(std::span<const std::string_view> parts) = 0;
   Status write(std::string_view data) { return write(std::span(&data, 1)); }
+  // True once the server has ended its side of the connection, as it does after refusing a body that it is reading.
+  // Further writes may still succeed, but are discarded. Does not block.
+  virtual bool has_server_closed() const = 0;
   // Ends the request body, without waiting for the response. Fails if fewer bytes than announced were written.
   virtual Status finish_request() = 0;
 

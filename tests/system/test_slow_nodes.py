@@ -170,6 +170,33 @@ def test_requests_avoid_a_node_that_runs_for_a_tenth_of_each_second(undrained_cl
     assert len(served_bytes) == 2 and sorted(read_served_bytes()) == sorted(served_bytes)
 
 
+@pytest.mark.parametrize(("sent_fraction", "expected_status"), [(0.25, 504), (0.9, 201)])
+def test_gateway_that_turns_slow_refuses_an_upload_unless_it_is_nearly_complete(undrained_cluster, sent_fraction,
+                                                                                expected_status):
+    cluster = undrained_cluster
+    content = CONTENT[:8 << 20]
+    sent_bytes = int(sent_fraction * len(content))
+    stalls = contextlib.ExitStack()
+
+    class Body:
+        def __iter__(self):
+            yield content[:sent_bytes]
+            stalls.enter_context(stall_periodically(cluster, "buffer-2", STALL_S))
+            assert wait_until(lambda: list_slow_nodes(cluster), REACTION_TIMEOUT_S) == ["buffer-2"]
+            time.sleep(2)  # For the gateway's node list.
+            yield content[sent_bytes:]
+
+        def __len__(self):
+            return len(content)
+
+    headers = {"Prefer": "fast-gateway", "Idempotency-Key": "upload"}
+    with stalls:
+        assert cluster.put("/file", Body(), endpoint=2, headers=headers).status_code == expected_status
+        assert cluster.put("/file", content, endpoint=0, headers=headers).status_code == 201
+    assert cluster.read_file("/file") == content
+    cluster.check_audit()
+
+
 @pytest.mark.settings(buffer_nodes=4)
 def test_no_node_is_slow_when_all_are_overloaded(undrained_cluster):
     cluster = undrained_cluster
