@@ -95,8 +95,15 @@ bool Postgresql::is_empty() const {
 }
 
 bool Postgresql::needs_more_wal() const {
-  return !is_empty() && (directory_.contains(make_data_path("backup_label")) ||
-                         read_control_value("Backup start location").value_or("0/0") != "0/0");
+  if (is_empty()) return false;
+  if (directory_.contains(make_data_path("backup_label")) ||
+      read_control_value("Backup start location").value_or("0/0") != "0/0") {
+    return true;
+  }
+  // The end of a base backup that began at the same checkpoint clears a rewound copy's backup location too early.
+  return directory_.contains(kAbandonedPositionFile) &&
+         parse_lsn(read_control_value("Minimum recovery ending location").value_or("0/0")) >
+             find_wal_end(get_wal_path()).value_or(WalPosition()).lsn;
 }
 
 Result<std::string> Postgresql::get_system_id() {

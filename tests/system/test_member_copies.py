@@ -53,6 +53,27 @@ def test_rewind_keeps_a_segment_before_the_fork_instead_of_copying_it(catalog):
     assert segment_path.stat().st_mtime_ns == modified_at_ns
 
 
+def test_rewound_copy_without_a_backup_location_streams_the_wal_that_it_needs_to_open(catalog):
+    name = catalog.get_roles()[1]
+    catalog.write_checkpoints(name)
+    catalog.insert_rows(1)
+    segment_name, offset = catalog.get_member().query(
+        "SELECT * FROM pg_walfile_name_offset(pg_current_wal_flush_lsn())")[0]
+    catalog.query_catalog("CREATE TABLE public.later_rows AS SELECT generate_series(1, 2000)")
+    catalog.wait_for_replay(name)
+    catalog.get_member(name).query("CHECKPOINT")  # Raises the minimum recovery point.
+    catalog.kill(name)
+    directory = catalog.get_data_directory(name)
+    with open(directory / "postgresql/pg_wal" / segment_name, "r+b") as segment:
+        segment.seek(offset)
+        segment.write(bytes((16 << 20) - offset))
+    (directory / "abandoned-position.json").write_text('{"timeline": 1, "lsn": 1}')
+    log_length = len(catalog.read_log(name))
+    catalog.start(name)
+    catalog.check_recovery()
+    assert "stalled" not in catalog.read_log(name)[log_length:]
+
+
 def test_old_disk_during_the_clone_of_the_other_holder_loses_no_commit(catalog):
     primary, cloned, absent = catalog.get_roles()
     catalog.copy_disk(primary)
