@@ -41,7 +41,7 @@ These are single incidents from the merged logs, not totals.
 
 A full disk also gave one false verdict of damage, through `could not write init file`. That error is now transient.
 
-**Not tried.** Standbys and backup nodes stream the current 16 MiB segment again after each promotion, and each timeline adds
+**Not tried then.** Standbys and backup nodes stream the current 16 MiB segment again after each promotion, and each timeline adds
 a segment to a rewind. Smaller segments would shorten both, but the size is a constant in the members and the backups.
 
 ## Checks of the fallback copy
@@ -49,3 +49,55 @@ a segment to a rewind. Smaller segments would shorten both, but the size is a co
 The simulation passed 10,000 schedules without its former excuse, and the mutation `keep_no_fallback` fails at seed 768. Alone,
 the mutation `forget_abandoned_position` is no longer detected in 50,000 schedules, because a member is now empty only if a
 majority has its commits. It therefore runs together with `keep_no_fallback`, and seed 385 then violates safety. The Spin model treats a rewind as one step, and is unchanged.
+
+## Second attempt
+
+`bench/availability.py` now has the local faults and the measure, so they need not be rewritten again. It takes the quorum from
+beacons between the members' machines. Machines with a tape server or a buffer node also have faults; each cluster had 87 to 120.
+The outside schedule is in [performance.md](../docs/performance.md#faults-on-machines-of-one-core).
+
+| Build | 3 members | 5 members |
+|---|---|---|
+| 8867226 | 69% | 81% |
+| With later warm-ups, and comparisons that survive a failover | 79% | 79% |
+| With the filtered rewind and the other fixes up to e7aca0d | 80% (87% within 3 s) | 65% (77%) |
+
+Each is one run with another draw of faults, so the differences are mostly variance. The last two histories have no violation.
+
+### Where the seconds go
+
+A run has about 225 seconds with a quorum, so 22 may be missed.
+
+| Cause | Seconds a run | Why it stays |
+|---|---|---|
+| Three power losses of all machines | 12 to 18 | Crash recovery 0.6 to 1.1 s, verification 1.2 to 2.5, promotion and first commit 0.4 to 0.9, backup streams 0.5, registration and inventory 1 |
+| 8 to 20 failovers | About 2 each | Detection 0.6 s, promotion and first commit 0.4 to 0.9, and then about 1 s in which the one core plans the statements of the first calls |
+| A slow network on the primary's machine | 0, or 6 to 7 | The status needs two delayed messages in a row, and lost packets. Nothing moves a primary that is slow but answers |
+| A majority runs, but too few have caught up, or both backup nodes have faults | 5 to 30 | Rules 2 and 5, and the backup's guarantee, must wait |
+
+The first two alone exceed the 22 s. Reaching the target would need a cold start without verification, and plans that
+survive a promotion.
+
+### Changes
+
+A local rig pinned each of five members to a core, killed the primary under the checker's workload, and timed the first status.
+Its cores are two to three times as fast as the virtual machines'.
+
+| Change | Result |
+|---|---|
+| None | 1.08 to 1.19 s. The backends use 340 to 440 ms of CPU time until then, with a flat profile of parsing and planning |
+| Calls wait until a backup node streams, and each idle backend runs the status once | 1.08 to 1.22 s. The streams start 0.3 s sooner, but the core has the same work. **Removed**; see `experiments/held-calls.patch` |
+| The same with at most 5 backends | 0.96 to 1.08 s. **Not kept:** commits hold a backend while they wait for the quorum |
+| Backends are warmed up only after the verification; a failover does not void a comparison without a difference | The first verdict of a cold start takes 1.2 to 2.5 s. A second member had needed up to 5.9 s, because the promotion voided its pass |
+| `pg_rewind` is shown only the WAL from the fork on | It had copied 86 to 256 MB of WAL for a catalog of 41 MB. Until the copy starts, the five quickest rewinds took 1.9 to 3.9 s, and those that met further faults up to 20 s. Two before the change took 4.7 and 7.0 s |
+
+Smaller WAL segments were not built. Streaming the current segment again took only 0.05 to 0.13 s, and released clusters would
+keep 16 MiB, so the size would have to be a variable in the members and the backups.
+
+### Two defects
+
+- **A rewound member could not open for 100 s.** Its replay met the end record of a base backup that had begun at the same
+  checkpoint, which clears the backup location in `pg_control`. The copy then counted as complete, and every restart had no
+  upstream, although it needed more WAL. Each new order reset the stall timer.
+- **With five members, a stalled copy waited for any other member to catch up,** which under faults is nearly always one. Its
+  clone came after four stalls, or 150 s. This fits seed 5114, whose logs no longer exist.
