@@ -128,6 +128,21 @@ def test_cancelled_migration_keeps_the_old_class(catalog, is_recorded_first):
     assert catalog.query("SELECT * FROM class_deltas") == []
 
 
+def test_migration_back_finishes_only_when_the_cancelled_copy_is_dropped(catalog):
+    set_class(catalog, "/d", "only-0")
+    catalog.put("/d/f")
+    start_migration(catalog, "only-1")
+    catalog.maintain()
+    catalog.archive([4])
+    start_migration(catalog, "only-0")
+    catalog.maintain()
+    assert (get_migration_state(catalog), get_placement(catalog, "/d/f")) == ("copying", ("only-0", [(2, "L1-000001")]))
+    catalog.archive([1])
+    catalog.maintain()
+    assert get_migration_state(catalog) == "finished"
+    assert get_placement(catalog, "/d/f") == ("only-0", [(1, "L0-000001")])
+
+
 def test_unarchived_file_needs_only_the_copies_of_the_new_class(catalog):
     set_class(catalog, "/d", "only-0")
     catalog.put("/d/f")

@@ -110,7 +110,9 @@ BEGIN
                    AND pool_id <> ALL (coalesce(copy_pool_ids, file.pool_ids))))::file_mark
     FROM unnest(scanned), LATERAL (SELECT * FROM file_conditions WHERE has_key(file_id, id) LIMIT 1) file,
          LATERAL (SELECT nullif(class_id <> source_class_id, false) is_different,
-                         CASE WHEN class_id <> source_class_id THEN source_migration_id END new_migration_id) derived
+                         -- A file with copies of a cancelled migration is pending until they are dropped.
+                         CASE WHEN class_id <> source_class_id OR copy_pool_ids IS NOT NULL
+                              THEN source_migration_id END new_migration_id) derived
     WHERE (is_different, new_migration_id) IS DISTINCT FROM (is_mismatched, migration_id));
   IF marks = '{}' THEN RETURN; END IF;
   refused_ids := refuse_files_without_space(marks);
