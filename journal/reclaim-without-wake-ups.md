@@ -32,3 +32,5 @@ busy machine:
 | After | 10.0 s | 13.1 s |
 
 `test_reclaim_deadline.py` has this scenario, which failed before the change.
+The four seeds then passed on an 8-core VM, in 8 to 9 s. Four new seeds with the same conditions (6068, 6072, 6088 and 6092)
+took 8 to 16 s.

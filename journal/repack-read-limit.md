@@ -27,6 +27,9 @@ drives, a small buffer and many nearly empty tapes had this limit. It is not a r
 On the same cluster after the change, 1,446 overdue tapes with 99,316 live copies were emptied in 36 s, with up to 58 read mounts,
 and erased in another 3 s. That is 2,700 copies a second instead of 275, and the machine was 9% idle. Each is one run.
 
+The whole loaded run then passed, with 71 faults and 64,200 operations. Its first status, 22 s after the restarted cluster was
+ready, had no unreclaimed delete.
+
 In the simulator (`--tick-cycles 0.015`, a deadline of 600 s) the results are identical for four seeds at load 2, two at load 4,
 one at load 5.5, and the scenarios `small_buffer`, `tiny_buffer`, `nearly_full`, `library_12` and `mixed_capacities`. Only these
 change; seconds, with waits at p99:
