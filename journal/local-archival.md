@@ -3,7 +3,7 @@
 **Problem.** On machines whose network runs on their two cores, network bytes are CPU time. With 32 workers, an ingested
 byte crossed the network 4.07 times: from the client, to the second replica, and to two drives. The floor is 2, if both drives
 read on their own machine. The run used 122 of the 292 MB/s per machine that `iperf3` reached, and half of the CPU time, so
-the guess that these bytes decide the run was wrong at 32 machines and 500 MB files. At 500 machines it is untested.
+the guess that these bytes decide the run was wrong at 32 machines and 500 MB files.
 
 ## Options
 
@@ -14,8 +14,8 @@ the guess that these bytes decide the run was wrong at 32 machines and 500 MB fi
 | **A mount in every library, claims by location, and the second replica next to the other pool** | `local_archive_wait_s`. Off by default, because it gives up dataset placement |
 
 Twelve workers on one machine wrote 80 files of 200 kB to one directory, with drives of 1 MB/s; the settings alternated.
-Network bytes are computed from where the copies were written, not counted on a link. The setting has not run on separate
-machines, or with recalls or faults. Its three parts were not measured separately.
+Network bytes are computed from where the copies were written, not counted on a link. The setting's three parts were not
+measured separately.
 
 | `local_archive_wait_s` | Copies written next to a replica | Network bytes per byte | Tapes with the dataset | Archive wait p50, worst, s |
 |---|---|---|---|---|
@@ -38,9 +38,19 @@ Their gains were not measured by themselves.
 
 Not built: a choice among the tape servers of one library by their spare bandwidth.
 
-## The run on 500 workers
+## On many machines
 
-It was not made. The provider refused 511 machines, with a limit of 500, and the reserved time ended before a second attempt.
-`docs/performance.md` has the two runs on 32 workers. In the run with large files, the recall rate was set above the ingest, so that
-files were recalled soon after their archival; all 16 were, and the report's recall and 10 s criteria read as missed.
-That report gave 5.45 network bytes per ingested byte. With a dozen files, the window's edges could explain that; it was not examined.
+The option carried the [run on 500 machines](large-run.md), with 2.48 network bytes per ingested byte. An earlier attempt had
+asked for 511 machines, and was refused. These two runs on 32 two-core workers came before both, with the option off. The build was
+7c99c7a with an early form of the spread of write mounts, and `iperf3` gave 292 MB/s per machine.
+
+| | 500 MB files | 2 to 10 GB files |
+|---|---|---|
+| Window | 90 s | 140 s |
+| Faults | Primary cut off; one slow worker | Primary cut off |
+| Archived; recalled, MB/s | 844; 356 | 492; 345 |
+| PUT p50, p99 | 5.6, 13.9 s | 48, 93 s |
+| Network bytes per ingested byte | 4.07 | 5.45 |
+| Failed operations, live nodes expired, violations | 0 | 0 |
+
+With a dozen files, the window's edges could explain the 5.45; it was not examined.
