@@ -329,3 +329,19 @@ Fewer wake-ups are the next thing to try: whole blocks on the peer, and a lastin
 
 So FTA equals XRootD only from the page cache, and only because XRootD pays for BBR: see its 0.07-0.09 with Reno above.
 From disk, the gap is about the 0.13 CPU-s/GB that the verification takes to load the bytes. No real LAN was measured.
+
+## What limits one upload
+
+The guess above, wake-ups, was wrong. By `/proc/PID/task/*/schedstat`, the gateway's thread runs for 53 to 72% of an upload in most
+runs, and is almost never runnable without a core. It waits for the replicas' writes. One 8-core VM, 2 GB, in GB/s:
+
+| | tmpfs | ext4 |
+|---|---|---|
+| `fta put` | 1.07, 1.10, 1.15 | 1.01, 1.02, 1.08 |
+| `fio` writes two files in blocks of 4 MiB, after each upload: the slower file | 1.22, 1.39, 1.35 | 1.01, 0.89, 0.81 |
+| The same with four direct writes in flight; and preallocated | | 1.07, 0.98, 1.20; 1.41, 0.89, 1.00 |
+
+So this machine's storage does not take two replicas at 1.5 GB/s. `experiments/queued-writes.patch` lets the gateway run two
+buffers further ahead. In tmpfs, alternating in threes, that gave 1.14, 1.28, 1.28, 1.11, 1.32, 1.41 against 1.07, 1.15, 1.12, 1.00, 1.09, 1.15,
+with the gateway's thread 77 to 96% busy: the next limit. It was not kept. It doubles a stream's share of the 40 pooled buffers, was not
+measured with many streams, and has no room to gain on this disk.
