@@ -51,7 +51,9 @@ class Session:
         writer.write(request)
         head = (await reader.readuntil(b"\r\n\r\n")).lower()
         chunks = []
-        if b"transfer-encoding: chunked" in head:
+        if request.startswith(b"HEAD "):
+            pass
+        elif b"transfer-encoding: chunked" in head:
             while chunk_bytes := int(await reader.readuntil(b"\r\n"), 16):
                 chunks.append((await reader.readexactly(chunk_bytes + 2))[:-2])
             await reader.readexactly(2)

@@ -16,6 +16,8 @@ namespace {
 // Keeps the caller's variables for PostgreSQL from the children.
 void reset_environment(const MemberDirectory& directory) {
   std::map<std::string, std::string> variables = {{"HOME", directory.get_path(".")}, {"LC_ALL", "C"}};
+  // Huge pages for the backends' heaps, over which their cached plans are scattered (journal/catalog-costs.md).
+  variables["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1";
   for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "TZ"}) {
     if (const char* value = std::getenv(name)) variables[name] = value;
   }
