@@ -50,13 +50,13 @@ class Session:
         reader, writer = self.streams
         writer.write(request)
         head = (await reader.readuntil(b"\r\n\r\n")).lower()
-        chunks = []
+        status, chunks = int(head.split(maxsplit=2)[1]), []
         if request.startswith(b"HEAD "):
-            pass
-        elif b"transfer-encoding: chunked" in head:
+            return status, b""
+        if b"transfer-encoding: chunked" in head:
             while chunk_bytes := int(await reader.readuntil(b"\r\n"), 16):
                 chunks.append((await reader.readexactly(chunk_bytes + 2))[:-2])
             await reader.readexactly(2)
         elif length := re.search(rb"content-length: (\d+)", head):
             chunks.append(await reader.readexactly(int(length[1])))
-        return int(head.split(maxsplit=2)[1]), b"".join(chunks)
+        return status, b"".join(chunks)

@@ -9,6 +9,7 @@
 #include "buffer/repairer.h"
 #include "buffer/replica_routes.h"
 #include "buffer/state_follower.h"
+#include "buffer/upload_pool.h"
 #include "common/fault_point.h"
 #include "node/audit_route.h"
 
@@ -109,6 +110,7 @@ struct BufferNode::Parts {
   ReplicaClient client;
   HealthMonitor health;
   HotFiles hot_files;
+  UploadPool upload_pool{client};
   std::optional<StateFollower> follower;
   std::optional<Repairer> repairer;
 };
@@ -130,6 +132,10 @@ Result<std::unique_ptr<BufferNode>> BufferNode::start(node::NodeContext& context
 Result<std::unique_ptr<Upload>> BufferNode::open_upload(std::optional<int64_t> size) {
   return parts_->client.open_upload(size);
 }
+
+std::unique_ptr<Upload> BufferNode::open_pooled_upload(int64_t size) { return parts_->upload_pool.open_upload(size); }
+
+void BufferNode::discard_pooled_uploads() { parts_->upload_pool.discard_uploads(); }
 
 NodeId BufferNode::route_read(const catalog::Entry& entry, int64_t byte_count, bool may_redirect) {
   return parts_->hot_files.route_read(entry, byte_count, may_redirect);

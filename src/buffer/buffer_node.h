@@ -21,6 +21,13 @@ class BufferNode {
   // unavailable (the catalog has not answered in catalog_wait_s).
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
 
+  // Reserves the replicas of an upload that is already registered, and so needs no BeginUpload. Returns null if there
+  // is none. Precondition: `size` is 1 to kMaxPooledUploadBytes.
+  std::unique_ptr<Upload> open_pooled_upload(int64_t size);
+
+  // Call it when the catalog has fenced one of those uploads, because the others may be fenced too.
+  void discard_pooled_uploads();
+
   // See HotFiles.
   NodeId route_read(const catalog::Entry& entry, int64_t byte_count, bool may_redirect);
   Result<std::unique_ptr<ReplicaReader>> open_reader(const catalog::Entry& entry, int64_t offset, int64_t length);

@@ -111,7 +111,7 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   const auto cached_list = context_.membership.get_nodes();
   std::set<NodeId> unavailable_ids;
   const Settings& settings = context_.config.settings;
-  if (settings.buffer_nodes >= kMinSampledBufferNodeCount || settings.local_archive_wait_s > 0) {
+  if (has_preferred_nodes()) {
     if (auto upload = place_upload(select_preferred_nodes(*cached_list), size, unavailable_ids)) return upload;
   }
   auto upload = place_upload(cached_list->nodes, size, unavailable_ids);
@@ -132,6 +132,30 @@ Result<std::unique_ptr<Upload>> ReplicaClient::open_upload(std::optional<int64_t
   spdlog::debug("placing an upload again, for {} more nodes: {}", candidate_urls.size(), upload.error().message);
   router_->get_prober().wait_until_reachable(candidate_urls, settings.peer_timeout_s);
   return place_upload(current_list->nodes, size, unavailable_ids);
+}
+
+Result<catalog::PlacedUpload> ReplicaClient::place_future_upload(int64_t size) {
+  catalog::Membership& membership = context_.membership;
+  const auto list = membership.get_nodes();
+  const std::vector<NodeInfo> preferred_nodes =
+      has_preferred_nodes() ? select_preferred_nodes(*list) : std::vector<NodeInfo>();
+  const PlacementRequest placement{.size = size,
+                                   .replica_count = ReplicatedUpload::kReplicaCount,
+                                   .local_node_id = membership.get_node_id(),
+                                   .local_available_bytes = local_->table.get_report().ingest_available_bytes};
+  catalog::PlacedUpload upload{membership.get_id_generator().generate_id<FileId>()};
+  FTA_TRY(place_replicas(
+      has_preferred_nodes() ? preferred_nodes : list->nodes, placement, [&](const NodeInfo& node) -> Status {
+        FTA_TRY(router_->check_ingest_target(node, size));
+        upload.replicas.push_back({membership.get_id_generator().generate_id<ReplicaId>(), node.node_id});
+        return {};
+      }));
+  return upload;
+}
+
+bool ReplicaClient::has_preferred_nodes() const {
+  const Settings& settings = context_.config.settings;
+  return settings.buffer_nodes >= kMinSampledBufferNodeCount || settings.local_archive_wait_s > 0;
 }
 
 std::vector<NodeInfo> ReplicaClient::select_preferred_nodes(const catalog::NodeList& list) {
@@ -156,7 +180,8 @@ std::vector<NodeInfo> ReplicaClient::select_preferred_nodes(const catalog::NodeL
 Result<std::unique_ptr<Upload>> ReplicaClient::place_upload(std::span<const NodeInfo> nodes,
                                                             std::optional<int64_t> size,
                                                             std::set<NodeId>& unavailable_ids) {
-  auto upload = std::make_unique<ReplicatedUpload>(*router_, size);
+  auto upload =
+      std::make_unique<ReplicatedUpload>(*router_, size, context_.membership.get_id_generator().generate_id<FileId>());
   FTA_TRY(upload->open_replicas(nodes, local_->table.get_report().ingest_available_bytes, unavailable_ids));
   return upload;
 }

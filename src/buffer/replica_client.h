@@ -95,12 +95,16 @@ class ReplicaClient {
   // See BufferNode. Precondition: `local` is not null.
   Result<std::unique_ptr<Upload>> open_upload(std::optional<int64_t> size);
 
+  // Chooses nodes and ids as open_upload would, but only from the nodes' reports, and reserves nothing.
+  Result<catalog::PlacedUpload> place_future_upload(int64_t size);
+
   ReplicaRouter& get_router() const { return *router_; }
 
  private:
   // Returns the local node and a few peers, which are drawn again from time to time. With all nodes as candidates,
   // every gateway would rank them all for each upload, and keep a connection to each.
   std::vector<catalog::NodeInfo> select_preferred_nodes(const catalog::NodeList& list);
+  bool has_preferred_nodes() const;
   // One attempt. Adds the nodes that do not answer to `unavailable_ids`.
   Result<std::unique_ptr<Upload>> place_upload(std::span<const catalog::NodeInfo> nodes, std::optional<int64_t> size,
                                                std::set<NodeId>& unavailable_ids);

@@ -95,6 +95,12 @@ Result<PlacedSink> ReplicaRouter::place_sink(const PlacementRequest& placement, 
   return placed;
 }
 
+Status ReplicaRouter::check_ingest_target(const NodeInfo& node, int64_t size) const {
+  if (node.buffer.ingest_available_bytes < size) return make_error(ErrorCode::buffer_full, "{} is full", node.name);
+  if (accepts_replicas(node) && !is_slow(node) && (is_local(node.node_id) || prober_.is_reachable(node.url))) return {};
+  return make_error(ErrorCode::unavailable, "{} is not ready, draining, slow or unreachable", node.name);
+}
+
 bool ReplicaRouter::is_slow(NodeId node_id) const {
   const auto list = context_.membership.get_nodes();
   const NodeInfo* node = find_node(*list, node_id);

@@ -36,6 +36,9 @@ class ReplicaRouter {
   Result<PlacedSink> place_sink(const PlacementRequest& placement, SinkRequest request,
                                 const AbandonCheck& should_abandon = {});
 
+  // Fails unless `node` is reachable, is not slow, and reports space for an upload of `size` bytes. It sends nothing.
+  Status check_ingest_target(const catalog::NodeInfo& node, int64_t size) const;
+
   bool is_colocated(const catalog::NodeInfo& node) const { return colocated_node_names_.contains(node.name); }
   bool is_slow(const catalog::NodeInfo& node) const { return is_node_slow(node, is_colocated(node)); }
   bool is_slow(NodeId node_id) const;

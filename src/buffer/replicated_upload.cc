@@ -6,10 +6,8 @@ namespace fta::buffer {
 
 using catalog::NodeInfo;
 
-ReplicatedUpload::ReplicatedUpload(ReplicaRouter& router, std::optional<int64_t> size)
-    : router_(router),
-      file_id_(router.get_context().membership.get_id_generator().generate_id<FileId>()),
-      length_(size, ErrorCode::invalid_argument) {}
+ReplicatedUpload::ReplicatedUpload(ReplicaRouter& router, std::optional<int64_t> size, FileId file_id)
+    : router_(router), file_id_(file_id), length_(size, ErrorCode::invalid_argument) {}
 
 Status ReplicatedUpload::open_replicas(std::span<const NodeInfo> nodes, int64_t local_available_bytes,
                                        std::set<NodeId>& unavailable_ids) {
@@ -18,20 +16,34 @@ Status ReplicatedUpload::open_replicas(std::span<const NodeInfo> nodes, int64_t 
                                    .replica_count = kReplicaCount,
                                    .local_node_id = membership.get_node_id(),
                                    .local_available_bytes = local_available_bytes};
-  FTA_TRY(place_replicas(nodes, placement, [&](const NodeInfo& node) -> Status {
-    const size_t index = locations_.size();
-    const ReplicaKey key{membership.get_id_generator().generate_id<ReplicaId>(), file_id_};
-    auto sink = router_.open_sink(node, {.key = key, .size = length_.get_declared_size()},
-                                  [this, index] { return should_abandon(index); });
-    if (!sink && sink.error().code == ErrorCode::unavailable) unavailable_ids.insert(node.node_id);
-    sinks_[index] = FTA_TRY(std::move(sink));
-    locations_.push_back({key.replica_id, node.node_id});
-    failure_domains_[index] = node.failure_domain;
-    was_slow_[index] = router_.is_slow(node);
-    if (node.node_id != membership.get_node_id()) remote_index_ = index;
-    return {};
-  }));
-  may_abandon_ = true;
+  return place_replicas(nodes, placement, [&](const NodeInfo& node) {
+    Status status = open_replica(node, membership.get_id_generator().generate_id<ReplicaId>());
+    if (!status && status.error().code == ErrorCode::unavailable) unavailable_ids.insert(node.node_id);
+    return status;
+  });
+}
+
+Status ReplicatedUpload::open_placed_replicas(const std::vector<catalog::ReplicaLocation>& replicas) {
+  const auto list = router_.get_context().membership.get_nodes();
+  for (const catalog::ReplicaLocation& replica : replicas) {
+    const NodeInfo* node = find_node(*list, replica.node_id);
+    if (node == nullptr) return make_error(ErrorCode::unavailable, "node {} is not listed", replica.node_id);
+    FTA_TRY(router_.check_ingest_target(*node, length_.get_declared_size().value_or(1)));
+    FTA_TRY(open_replica(*node, replica.replica_id));
+  }
+  return {};
+}
+
+Status ReplicatedUpload::open_replica(const NodeInfo& node, ReplicaId replica_id) {
+  const size_t index = locations_.size();
+  sinks_.at(index) =
+      FTA_TRY(router_.open_sink(node, {.key = {replica_id, file_id_}, .size = length_.get_declared_size()},
+                                [this, index] { return should_abandon(index); }));
+  locations_.push_back({replica_id, node.node_id});
+  failure_domains_[index] = node.failure_domain;
+  was_slow_[index] = router_.is_slow(node);
+  if (node.node_id != router_.get_context().membership.get_node_id()) remote_index_ = index;
+  may_abandon_ = locations_.size() == kReplicaCount;
   return {};
 }
 

@@ -8,11 +8,16 @@ namespace fta::buffer {
 
 class ReplicatedUpload final : public Upload {
  public:
-  ReplicatedUpload(ReplicaRouter& router, std::optional<int64_t> size);
+  static constexpr size_t kReplicaCount = 2;
+
+  ReplicatedUpload(ReplicaRouter& router, std::optional<int64_t> size, FileId file_id);
 
   // Reserves the replicas on two of `nodes`. Adds the nodes that do not answer to `unavailable_ids`.
   Status open_replicas(std::span<const catalog::NodeInfo> nodes, int64_t local_available_bytes,
                        std::set<NodeId>& unavailable_ids);
+
+  // The alternative to open_replicas: reserves `replicas`, unless one of their nodes has become unsuitable.
+  Status open_placed_replicas(const std::vector<catalog::ReplicaLocation>& replicas);
 
   FileId get_file_id() const override { return file_id_; }
   const std::vector<catalog::ReplicaLocation>& get_replicas() const override { return locations_; }
@@ -20,8 +25,7 @@ class ReplicatedUpload final : public Upload {
   Result<FileRecord> finish() override;
 
  private:
-  static constexpr size_t kReplicaCount = 2;
-
+  Status open_replica(const catalog::NodeInfo& node, ReplicaId replica_id);
   bool should_abandon(size_t index);
   // Calls `operation` on each remaining sink, starting with first_index. The first sink to fail is replaced.
   template <class Operation>

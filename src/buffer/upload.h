@@ -8,6 +8,9 @@
 
 namespace fta::buffer {
 
+// A larger file takes longer to store than a catalog call, and should be refused before it is stored.
+inline constexpr int64_t kMaxPooledUploadBytes = 256 << 10;
+
 // Use: BeginUpload(file_id, replicas), write..., finish, CommitUpload; after any error, AbortUpload. Destroying it
 // before finish() releases both reservations and stores nothing. After finish() the replicas stay until the catalog
 // orders them unlinked. If one replica fails, the upload registers another in its place. Not thread-safe.

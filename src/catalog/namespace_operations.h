@@ -111,6 +111,22 @@ struct BeginUpload {
   FTA_FIELDS(BeginUpload, identity, incarnation, path, may_replace, file_id, replicas)
 };
 
+struct PlacedUpload {
+  FileId file_id;
+  std::vector<ReplicaLocation> replicas;
+  FTA_FIELDS(PlacedUpload, file_id, replicas)
+};
+
+// Registers `uploads` as BeginUpload would, but without a path, which leaves all checks to CommitUpload. Aborts the
+// open uploads among unused_file_ids.
+struct RegisterUploads {
+  FTA_OPERATION(register_uploads, batched, Empty)
+  Incarnation incarnation;
+  std::vector<PlacedUpload> uploads;
+  std::vector<FileId> unused_file_ids;
+  FTA_FIELDS(RegisterUploads, incarnation, uploads, unused_file_ids)
+};
+
 // Makes `replica` the upload's second replica beside kept_replica_id, and orders the previous one unlinked. Fails with
 // `fenced` if the upload has ended, or if it has a replica with a higher id: this call is then a delayed attempt.
 struct ReplaceUploadReplica {

@@ -40,7 +40,18 @@ class FileStorer {
       return tl::unexpected(upload.error());
     }
     const FileId file_id = (*upload)->get_file_id();
-    auto outcome = store_replicas(std::move(*upload));
+    return abort_unless_committed(file_id, register_and_store(std::move(*upload)));
+  }
+
+  // The commit detects a repeat or a conflict, as it does for one that arises during any upload.
+  Result<catalog::UploadOutcome> store_pooled_file(std::unique_ptr<buffer::Upload> upload) {
+    const FileId file_id = upload->get_file_id();
+    may_be_registered_ = true;
+    return abort_unless_committed(file_id, store_replicas(std::move(upload)));
+  }
+
+ private:
+  Result<catalog::UploadOutcome> abort_unless_committed(FileId file_id, Result<catalog::UploadOutcome> outcome) {
     if (may_be_registered_ && !(outcome && outcome->file_id == file_id)) {
       // Safe after a commit of unknown outcome too: the catalog ignores the abort of a committed upload.
       gateway_.cleanups.add_task([&catalog = gateway_.get_catalog(), file_id]() -> Status {
@@ -53,7 +64,6 @@ class FileStorer {
     return outcome;
   }
 
- private:
   catalog::BeginUpload make_begin_operation() const {
     return {commit_.identity, gateway_.context.membership.get_incarnation(), commit_.path, commit_.may_replace};
   }
@@ -65,7 +75,7 @@ class FileStorer {
     return make_error(ErrorCode::too_large, "the file is larger than {} bytes, the most that one tape holds", max_size);
   }
 
-  Result<catalog::UploadOutcome> store_replicas(std::unique_ptr<buffer::Upload> upload) {
+  Result<catalog::UploadOutcome> register_and_store(std::unique_ptr<buffer::Upload> upload) {
     catalog::BeginUpload begin = make_begin_operation();
     begin.file_id = upload->get_file_id();
     begin.replicas = upload->get_replicas();
@@ -77,6 +87,10 @@ class FileStorer {
       upload.reset();
       return verify_repeat(*previous);
     }
+    return store_replicas(std::move(upload));
+  }
+
+  Result<catalog::UploadOutcome> store_replicas(std::unique_ptr<buffer::Upload> upload) {
     FTA_FAULT_POINT("write.after_begin");
     if (FTA_TRY(copy_source([&](std::string_view data) { return upload->write(data); })) == 0)
       return commit_empty_file();
@@ -146,6 +160,28 @@ class FileStorer {
   bool may_be_registered_ = false;
 };
 
+// Stores a small file with an upload of the pool, if that has one. A node's restart or expiry fences the pool's
+// uploads, even if it preceded the request. The file is then stored again, from a copy in memory.
+Result<catalog::UploadOutcome> store_small_file(const Call& call, StoreRequest request,
+                                                const catalog::RequestIdentity& identity) {
+  std::unique_ptr<buffer::Upload> upload = call.gateway.buffer.open_pooled_upload(request.size.value_or(0));
+  if (!upload) return FileStorer(call, request, identity).store_file();
+  std::string content;
+  size_t offset = 0;
+  request.source = [&, source = std::move(request.source)](std::span<char> buffer) -> Result<size_t> {
+    if (offset == content.size()) content.append(buffer.data(), FTA_TRY(source(buffer)));
+    const size_t length = content.copy(buffer.data(), buffer.size(), offset);
+    offset += length;
+    return length;
+  };
+  auto outcome = FileStorer(call, request, identity).store_pooled_file(std::move(upload));
+  if (outcome || outcome.error().code != ErrorCode::fenced) return outcome;
+  spdlog::info("storing a file again, without the upload pool: {}", outcome.error().message);
+  call.gateway.buffer.discard_pooled_uploads();
+  offset = 0;
+  return FileStorer(call, request, identity).store_file();
+}
+
 // Every byte of an upload passes through its gateway, so a slow one refuses a client that says it has another.
 Status check_gateway_speed(const Call& call) {
   if (call.get_header("Prefer").find("fast-gateway") == std::string_view::npos) return {};
@@ -185,6 +221,7 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
   };
   return store_file(call, {.size = call.exchange.get_request().content_length,
                            .is_exclusive = !if_none_match.empty(),
+                           .is_in_transit = !call.exchange.get_request().expects_continue,
                            .source = read_body,
                            .claims = claims,
                            .parse_trailers = parse_trailers});
@@ -193,7 +230,10 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
 }  // namespace
 
 Result<catalog::UploadOutcome> store_file(const Call& call, const StoreRequest& request) {
-  auto outcome = FileStorer(call, request, FTA_TRY(call.get_identity())).store_file();
+  const catalog::RequestIdentity identity = FTA_TRY(call.get_identity());
+  const bool is_small = request.size > 0 && request.size <= buffer::kMaxPooledUploadBytes;
+  auto outcome = is_small && request.is_in_transit ? store_small_file(call, request, identity)
+                                                   : FileStorer(call, request, identity).store_file();
   if (outcome) return outcome;
   if (outcome.error().code == ErrorCode::buffer_full) call.gateway.metrics.refused_uploads.Increment();
   if (outcome.error().code == ErrorCode::already_exists) return make_overwrite_error(call.path, request.is_exclusive);

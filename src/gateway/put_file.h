@@ -9,7 +9,9 @@ namespace fta::gateway {
 struct StoreRequest {
   std::optional<int64_t> size;  // Empty if unknown.
   bool is_exclusive = false;    // An existing file is precondition_failed.
-  // Reads at least one byte, or returns 0 at the end of the file. It is first called after the upload is admitted.
+  bool is_in_transit = false;   // The sender does not wait for the upload's admission.
+  // Reads at least one byte, or returns 0 at the end of the file. Without is_in_transit, it is first called after the
+  // upload is admitted.
   std::function<Result<size_t>(std::span<char>)> source;
   // Nothing is stored unless the bytes match both. `parse_trailers` is called after the end of the file.
   http::IntegrityClaims claims;

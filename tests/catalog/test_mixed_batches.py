@@ -17,6 +17,23 @@ def test_each_upload_is_fenced_by_its_own_incarnation(catalog):
     assert catalog.query("SELECT file_id FROM uploads ORDER BY 1") == [(call["file_id"],) for call in requests[1:3]]
 
 
+def test_each_gateway_registers_and_aborts_its_pooled_uploads(catalog):
+    def build_request(incarnation):
+        unused_id = catalog.begin_upload("/unused")["file_id"]
+        replicas = [{"replica_id": catalog.generate_id(), "node_id": node["node_id"]} for node in catalog.buffers]
+        return {"incarnation": incarnation, "unused_file_ids": [unused_id],
+                "uploads": [{"file_id": incarnation << 36 | 100, "replicas": replicas}]}
+    fenced, admitted = requests = [build_request(REVOKED_INCARNATION), build_request(catalog.buffers[1]["incarnation"])]
+    for _ in range(2):
+        assert get_error_codes(catalog.call_batch("register_uploads", requests)) == ["fenced", None]
+    file_id = admitted["uploads"][0]["file_id"]
+    assert dict(catalog.query("SELECT file_id, is_aborted FROM uploads")) == {
+        fenced["unused_file_ids"][0]: False, admitted["unused_file_ids"][0]: True, file_id: False}
+    assert catalog.get_value("SELECT max(max_file_id) FROM issued_file_ids") == file_id
+    assert catalog.require("commit_upload", identity=catalog.create_identity(), path="/file", may_replace=False,
+                           file_id=file_id, size=100, adler32=7)["is_stored"]
+
+
 def test_each_node_evicts_polls_and_publishes_its_own_replicas(catalog):
     cached_id, pinned_id = catalog.put("/cached"), catalog.put("/pinned")
     catalog.archive()

@@ -30,7 +30,8 @@ ERROR_POINTS = {
     "drive_error": {"tape": ["drive.mount_error", "drive.write_error"]},
     "lost_commit_reply": {
         "buffer": [f"catalog.lose_reply.{name}" for name in """begin_upload commit_upload move_entry delete_entry
-            delete_files stage_files release_files publish_replica evict_replicas poll_replica_notices""".split()],
+            delete_files stage_files release_files publish_replica evict_replicas poll_replica_notices
+            register_uploads""".split()],
         "tape": [f"catalog.lose_reply.{name}" for name in """sync_drives begin_mount end_mount claim_archive_jobs
             record_segments get_recall_jobs""".split()],
         "scheduler": [f"catalog.lose_reply.{name}" for name in """apply_decisions purge_deleted sweep_repacks

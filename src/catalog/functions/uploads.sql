@@ -2,7 +2,7 @@
 
 -- A request of begin_upload or commit_upload. `number` is its position in the batch, from 1.
 CREATE TYPE upload_request AS (number int, key uuid, is_client_key boolean, path text, file_id bigint, size bigint,
-                               adler32 bigint, crc32c bigint, collocation_hint text, replicas jsonb);
+                               adler32 bigint, crc32c bigint, collocation_hint text);
 
 -- Parses the requests, and locks their identities as find_outcome does.
 CREATE FUNCTION lock_upload_requests(requests jsonb, OUT parsed upload_request[], OUT paths text[],
@@ -10,12 +10,12 @@ CREATE FUNCTION lock_upload_requests(requests jsonb, OUT parsed upload_request[]
 DECLARE lock_keys bigint[];
 BEGIN
   SELECT array_agg((number, key, value#>'{identity,is_client_key}', path, file_id, size, adler32, crc32c,
-                    collocation_hint, replicas)::upload_request),
+                    collocation_hint)::upload_request),
          array_agg(path), array_agg(file_id), array_agg(uuid_hash_extended(key, 0))
   INTO parsed, paths, file_ids, lock_keys
   FROM (SELECT *, ordinality number, get_request_key(value) key
         FROM ROWS FROM (jsonb_array_elements(requests), jsonb_to_recordset(requests) AS (
-          path text, file_id bigint, size bigint, adler32 bigint, crc32c bigint, collocation_hint text, replicas jsonb))
+          path text, file_id bigint, size bigint, adler32 bigint, crc32c bigint, collocation_hint text))
         WITH ORDINALITY OFFSET 0) listed;
   PERFORM pg_advisory_xact_lock(key) FROM unnest(lock_keys) key ORDER BY key;
 END $$;
@@ -32,32 +32,54 @@ BEGIN
   RETURN CASE WHEN outcome IS NOT NULL THEN store_outcome(request, 'put ' || path, outcome) END;
 END $$;
 
+-- `placements` is an array of objects with the fields of PlacedUpload. One without replicas is skipped.
+CREATE FUNCTION insert_uploads(placements jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE service_time_s float8 := get_service_time();
+BEGIN
+  INSERT INTO uploads
+  SELECT file_id, ARRAY(SELECT jsonb_path_query(replicas, '$[*].replica_id')::bigint),
+         ARRAY(SELECT jsonb_path_query(replicas, '$[*].node_id')::int), false, service_time_s
+  FROM jsonb_to_recordset(placements) placed (file_id bigint, replicas jsonb)
+  WHERE replicas <> '[]' ORDER BY file_id ON CONFLICT DO NOTHING;
+  -- Last, because every batch with a request of the process locks its row until the commit.
+  INSERT INTO issued_file_ids AS issued
+  SELECT file_id >> 36, max(file_id) FROM jsonb_to_recordset(placements) placed (file_id bigint, replicas jsonb)
+  WHERE replicas <> '[]' GROUP BY 1 ORDER BY 1
+  ON CONFLICT (incarnation) DO UPDATE SET max_file_id = excluded.max_file_id
+  WHERE issued.max_file_id < excluded.max_file_id;
+END $$;
+
 CREATE FUNCTION begin_upload_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
   gateway_ids int[] := lock_incarnations(requests);
   batch record := lock_upload_requests(requests);
-  service_time_s float8 := get_service_time();
   responses jsonb[];
-  admitted_ids bigint[];
+  admitted jsonb;
 BEGIN
-  WITH checked AS MATERIALIZED (
-    SELECT number, file_id, replicas,
-           CASE WHEN entry_id IS NOT NULL OR is_below_file OR gateway_ids[number] IS NULL
-                     OR (SELECT true FROM request_outcomes WHERE request_key = key LIMIT 1)
-                THEN check_upload(requests->(number - 1), gateway_ids[number] IS NULL) END outcome
-    FROM unnest(batch.parsed), select_resolution(path)
-  ), registered AS (
-    INSERT INTO uploads
-    SELECT file_id, ARRAY(SELECT jsonb_path_query(replicas, '$[*].replica_id')::bigint),
-           ARRAY(SELECT jsonb_path_query(replicas, '$[*].node_id')::int), false, service_time_s
-    FROM checked WHERE outcome IS NULL AND replicas <> '[]' ORDER BY file_id ON CONFLICT DO NOTHING
-  )
-  SELECT array_agg(coalesce(outcome, '{}')), array_agg(file_id) FILTER (WHERE outcome IS NULL AND replicas <> '[]')
-  INTO responses, admitted_ids FROM checked;
-  -- Last, because every batch with a request of the process locks its row until the commit.
-  INSERT INTO issued_file_ids AS issued SELECT id >> 36, max(id) FROM unnest(admitted_ids) id GROUP BY 1 ORDER BY 1
-  ON CONFLICT (incarnation) DO UPDATE SET max_file_id = excluded.max_file_id
-  WHERE issued.max_file_id < excluded.max_file_id;
+  SELECT array_agg(coalesce(outcome, '{}')), jsonb_agg(requests->(number - 1)) FILTER (WHERE outcome IS NULL)
+  INTO responses, admitted
+  FROM (SELECT number, CASE WHEN entry_id IS NOT NULL OR is_below_file OR gateway_ids[number] IS NULL
+                                 OR (SELECT true FROM request_outcomes WHERE request_key = key LIMIT 1)
+                            THEN check_upload(requests->(number - 1), gateway_ids[number] IS NULL) END outcome
+        FROM unnest(batch.parsed), select_resolution(path) OFFSET 0) checked;
+  PERFORM insert_uploads(admitted);
+  RETURN responses;
+END $$;
+
+CREATE FUNCTION register_uploads_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
+DECLARE
+  gateway_ids int[] := lock_incarnations(requests);
+  responses jsonb[];
+  admitted jsonb;
+BEGIN
+  SELECT array_agg(CASE WHEN gateway_id IS NULL THEN make_fenced_error('incarnation') ELSE '{}' END),
+         jsonb_agg(request) FILTER (WHERE gateway_id IS NOT NULL)
+  INTO responses, admitted
+  FROM ROWS FROM (jsonb_array_elements(requests), unnest(gateway_ids)) calls (request, gateway_id);
+  IF admitted @? '$[*].unused_file_ids[*]' THEN
+    PERFORM abort_uploads(select_ids(admitted, '$[*].unused_file_ids[*]'));
+  END IF;
+  PERFORM insert_uploads(jsonb_path_query_array(admitted, '$[*].uploads[*]'));
   RETURN responses;
 END $$;
 
