@@ -36,3 +36,10 @@ This prevents the spread only while the server has the page cached or does not n
 - A commit timestamp can reach the disk before its WAL. After a crash in that instant the member is cloned needlessly.
 - If a lost commit is in every copy, such as after the restore of a damaged backup, the trusted primary leads, and its standbys are
   cloned again and again.
+
+## After the changes
+
+Of 12 seeds that damage `pg_xact` under a running member, none had damage that reached all members. Seed 6304 of
+`--faults 'catalog|cluster|machine'` then truncated `pg_xact` of a stopped member, which could not start for over 150 s. A rebuild
+needs two stalls, and each of the frequent failovers reset their count. The count now lasts while the server cannot start. It still
+restarts with the supervisor.

@@ -29,7 +29,7 @@ Status OrderExecutor::execute_orders(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Order order = runner_.wait_for_order(state_.order.id, 0, stop);
     if (std::exchange(state_.order, order) != order) {
-      stall_detector_.reset();
+      if (failed_start_count_ == 0) stall_detector_.reset();  // A failover does not help a server that cannot start.
       report_progress(OrderProgress::pending);
     }
     Error error = execute_order().error();
@@ -38,7 +38,7 @@ Status OrderExecutor::execute_orders(const std::stop_token& stop) {
     ++state_.failure_count;
     // A server that cannot start stays fenced, and keeps the position that recover_from_stall has reported.
     if (order.kind != OrderKind::fence || state_.server.is_running) report_progress(OrderProgress::failed);
-    if (error.code == ErrorCode::corrupt && state_.failure_count % kStallFailureCount == 0) {
+    if (error.code == ErrorCode::corrupt && ++failed_start_count_ % kStallFailureCount == 0) {
       stall_detector_.record_stall();
       error.code = ErrorCode::timeout;
     }
@@ -272,6 +272,7 @@ Status OrderExecutor::abandon_copy(WalPosition confirmed_bound) {
   FTA_TRY(postgresql_.kill_server());
   state_.server.is_running = false;
   FTA_TRY(protect_commits(confirmed_bound));
+  failed_start_count_ = 0;
   state_.server = {.copy_number = state_.server.copy_number + 1, .is_empty = true, .position = confirmed_bound};
   report_progress(OrderProgress::pending);
   FTA_TRY(postgresql_.save_abandoned_position(confirmed_bound));
@@ -373,6 +374,7 @@ Result<WalState> OrderExecutor::refresh_state() {
   Result<WalState> wal = postgresql_.query_wal_state([&] { return is_order_obsolete(); });
   if (wal || !is_order_obsolete()) state_.server.is_running = wal.has_value();
   if (wal) {
+    failed_start_count_ = 0;
     // A position that was read from the files no longer holds.
     if (state_.order.kind == OrderKind::fence && state_.server.position != WalPosition{wal->timeline, wal->lsn}) {
       state_.server.progress = OrderProgress::pending;

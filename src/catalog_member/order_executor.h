@@ -72,6 +72,7 @@ class OrderExecutor {
   std::stop_token stop_;
   ExecutorState state_;
   StallDetector stall_detector_{kStallTimeoutS};
+  int failed_start_count_ = 0;  // Of this copy, since its server last answered.
   double next_sample_at_s_ = 0;
   int64_t promoted_term_ = 0;
 };

@@ -39,6 +39,21 @@ def test_member_that_cannot_start_does_not_block_the_election_and_is_rebuilt(cat
     catalog.check_recovery()
 
 
+def test_member_that_cannot_start_is_rebuilt_although_the_primary_keeps_changing(catalog):
+    *others, name = catalog.get_roles()
+    catalog.write_checkpoints(name)
+    catalog.kill(name)
+    catalog.get_member(name).locate_commit_bit(0).page.truncate_file()
+    catalog.start(name)
+
+    def is_discarded_after_switchover():
+        others.reverse()
+        catalog.run_fta("cluster", "switchover", others[0], check=False)
+        return "discarding the data" in catalog.read_log(name)
+    wait_until(is_discarded_after_switchover, 60, interval_s=3)
+    catalog.check_recovery()
+
+
 def test_member_that_cannot_start_supplies_its_wal_if_only_it_has_a_commit(catalog):
     catalog.age_disks("old")
     catalog.kill(catalog.get_roles()[2])
