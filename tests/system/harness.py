@@ -117,6 +117,14 @@ class Cluster:
         run_fta("cluster", "up", "--dir", self.directory, *arguments, *format_assignments(settings))
         return self
 
+    def up_despite_damage(self, finding):
+        """Waits until the only catalog member reports `finding`, and then lets it lead."""
+        name, = self.get_node_names("catalog")
+        self.start(name)
+        wait_until(lambda: finding in self.get_node(name, is_current=True)["detail"], description=finding)
+        self.run_fta("cluster", "trust-member", name)
+        self.up()
+
     def down(self):
         self.run_fta("cluster", "down")
 

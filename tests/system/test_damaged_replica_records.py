@@ -60,7 +60,7 @@ def test_cleared_commit_bit_of_an_upload_unlinks_nothing(cluster):
     write_checkpoint(member, member)
     cluster.down()
     member.locate_commit_bit(transaction_id).clear()
-    cluster.up()
+    cluster.up_despite_damage("lacks the commit")
     assert cluster.query_catalog("TABLE files") == []
     check_replicas_are_kept(cluster, replica_files, 2)
 
@@ -113,4 +113,8 @@ def test_stale_page_of_tapes_overwrites_nothing_even_without_the_cartridge_memor
     archive_file("/third")
     assert [any(b"/second" in path.read_bytes() for path in directory.glob("*.tape"))
             for directory in cluster.library_directories] == [True, True]
-    assert any("disagrees with its segments" in message for message in list_alarms(cluster))
+    wait_until(lambda: "restored the stale row of tape" in cluster.read_log("catalog-0"))
+    paths = ["/first", "/second", "/third"]
+    assert cluster.recall(paths) == {path: path.encode() for path in paths}
+    wait_until(lambda: list_alarms(cluster) == [])
+    cluster.check_audit()

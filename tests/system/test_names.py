@@ -69,10 +69,15 @@ def test_stale_page_of_entries_erases_no_moved_file(cluster):
     content = page.read()
     for name in names[:10]:
         assert move_entry(cluster, f"/incoming/{name}", f"/kept/{name}").status_code == 201
-    member.query("SELECT max(created_at_s) FROM entries")  # Sets the hint bits, so that the page stays clean.
-    write_checkpoint(member, member)
-    page.write(content)
-    evict_shared_buffers(member, member)
+
+    def restore_stale_page():
+        member.query("SELECT max(created_at_s) FROM entries")  # Sets the hint bits, so that the page stays clean.
+        write_checkpoint(member, member)
+        page.write(content)
+        evict_shared_buffers(member, member)
+        return member.query("SELECT count(*) FROM entries WHERE name = %s", names[0]) == [(2,)]
+
+    wait_until(restore_stale_page)  # PostgreSQL overwrites the damage if it dirties the page after the checkpoint.
     cluster.run_fta("rm", "-r", "/incoming")
     wait_until(lambda: cluster.run_fta_json("status")["reclaim"]["pending_purges"] == 0)
     for name in names[:10]:
@@ -91,7 +96,7 @@ def test_cleared_commit_bit_of_a_move_erases_no_file(cluster):
     wait_until(lambda: not member.query("SELECT 1 FROM entry_links WHERE needs_rewrite"))
     cluster.down()
     member.locate_commit_bit(read_last_transaction_id(page)).clear()
-    cluster.up()
+    cluster.up_despite_damage("lacks the commit")
     cluster.run_fta("rm", "-r", "/incoming")
     wait_until(lambda: cluster.run_fta_json("status")["reclaim"]["pending_purges"] == 0)
     assert cluster.read_file("/kept") == b""
