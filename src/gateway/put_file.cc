@@ -161,7 +161,8 @@ class FileStorer {
 };
 
 // Stores a small file with an upload of the pool, if that has one. A node's restart or expiry fences the pool's
-// uploads, even if it preceded the request. The file is then stored again, from a copy in memory.
+// uploads, even if it preceded the request. The file is then stored again, from a copy in memory. The same
+// happens after buffer_full, because a repeat must get its first outcome instead.
 Result<catalog::UploadOutcome> store_small_file(const Call& call, StoreRequest request,
                                                 const catalog::RequestIdentity& identity) {
   std::unique_ptr<buffer::Upload> upload = call.gateway.buffer.open_pooled_upload(request.size.value_or(0));
@@ -175,7 +176,8 @@ Result<catalog::UploadOutcome> store_small_file(const Call& call, StoreRequest r
     return length;
   };
   auto outcome = FileStorer(call, request, identity).store_pooled_file(std::move(upload));
-  if (outcome || outcome.error().code != ErrorCode::fenced) return outcome;
+  if (outcome || (outcome.error().code != ErrorCode::fenced && outcome.error().code != ErrorCode::buffer_full))
+    return outcome;
   spdlog::info("storing a file again, without the upload pool: {}", outcome.error().message);
   call.gateway.buffer.discard_pooled_uploads();
   offset = 0;

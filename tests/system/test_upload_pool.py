@@ -86,3 +86,12 @@ def test_the_pool_outlasts_the_loss_of_a_peer(cluster):
         cluster.start(peer)
         wait_until(lambda: len(list_open_upload_ids(cluster)) > 2 * CLIENT_COUNT)
     check_stream(cluster, paths)
+
+
+def test_a_repeat_gets_its_first_outcome_if_the_disk_fills_under_a_pooled_upload(cluster):
+    first = cluster.put("/file", CONTENT, headers={"Idempotency-Key": "key"})
+    with keep_pool_filled(cluster):
+        pass
+    with cluster.arm_fault_point("disk.full", "error", role="buffer"):
+        repeat = cluster.put("/file", CONTENT, endpoint=0, headers={"Idempotency-Key": "key"})
+    assert (repeat.status_code, repeat.headers.get("ETag")) == (201, first.headers["ETag"]), repeat.text
