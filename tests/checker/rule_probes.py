@@ -49,7 +49,12 @@ def read_file(injector: Injector, path: str, endpoint: str, byte_range: str | No
 
 
 def find_replicas(directories: list[pathlib.Path], put: Record) -> list[pathlib.Path]:
-    return [path for directory in directories for path in directory.glob(f"replicas/??/{get_file_id(put['result'])}-*")]
+    """A disk that a fault removes during the scan contributes only the replicas found until then."""
+    paths: list[pathlib.Path] = []
+    for directory in directories:
+        with contextlib.suppress(FileNotFoundError):
+            paths += directory.glob(f"replicas/??/{get_file_id(put['result'])}-*")
+    return paths
 
 
 def pause_majority(injector: Injector, generator: random.Random) -> None:
