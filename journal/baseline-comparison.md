@@ -139,7 +139,7 @@ There is no overall gain. In all three pairs the interactive p50 is lower, by 0.
 but its median (37.5 s against 37.6 s) is inside the baseline's range, like those of the makespan and the CPU time. The
 fourth run has the highest put p99 and CPU time. Host contention is the likely cause, but the run was not repeated.
 
-## 1a0cd4f, the final code
+## 1a0cd4f
 
 The same method. Every run met the gates with no violation, refused put or unfinished operation, and left 1.3 to 1.5 GB of
 dead bytes. In the order run, the host withheld 78, 1, 1, 1, 1,160 and 83 CPU-seconds.
@@ -161,3 +161,42 @@ and of the makespan are inside the baseline's range.
 The median CPU time is 10% lower and just below the baseline's range, but that is not evidence of a gain: the pairs differ by
 -11%, -0.5% and +5%, and only the second pair ran without host contention. Contention is also the likely cause of the
 baseline's two high put p99 values. No run was repeated.
+
+## d16526f against release 0d23ab8
+
+Question: what did the new control plane and the batches change for the main job? The versions alternated on one idle 32-core AMD
+EPYC VM, without a warm-up, and the host withheld at most 3 CPU-seconds a run. No run was repeated or left out. Each run used
+d16526f's scripts with its own version's programs: one trial each of `catalog_failover.py`'s `pause-primary` and `kill-primary`,
+then `lab_day.py --load 4 --duration-s 120` through `cluster_cpu.py` and that version's `fta-bench replay`. Every replay met the
+gates with no violation, refused put or unfinished operation. Times are in seconds, and rows are in the order run.
+
+| Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Delete max | Mounts | Makespan | Tape reads, MB | Dead, GB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 811 | 0d23ab8 | 11.1 | 28.3 | 43.1 | 23.2 | 0.031 | 0.168 | 832 | 146.2 | 154 | 1.33 |
+| 811 | d16526f | 12.6 | 32.7 | 48.0 | 29.1 | 0.012 | 0.078 | 777 | 150.2 | 195 | 1.41 |
+| 812 | 0d23ab8 | 11.0 | 28.2 | 52.8 | 21.6 | 0.020 | 0.160 | 860 | 156.6 | 191 | 1.19 |
+| 812 | d16526f | 12.2 | 27.8 | 60.5 | 29.0 | 0.012 | 0.109 | 794 | 165.3 | 217 | 1.32 |
+| 813 | 0d23ab8 | 10.7 | 28.2 | 47.8 | 22.1 | 0.020 | 0.151 | 799 | 136.5 | 153 | 1.59 |
+| 813 | d16526f | 12.5 | 23.9 | 58.0 | 29.0 | 0.011 | 0.085 | 751 | 144.9 | 186 | 1.65 |
+
+CPU-seconds have the labels of `cluster_cpu.py`. For 0d23ab8, it does not separate Patroni and etcd from `postgresql` and `other`,
+so only the sum of the first three columns compares the catalogs. The last two columns are the slowest request of the failover trials.
+
+| Seed | Commit | `postgresql` | `catalog` | `other` | `buffer` | `tape` | `scheduler` | Cluster | Paused | Killed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 811 | 0d23ab8 | 426.0 | 8.3 | 21.4 | 46.0 | 49.0 | 8.7 | 559.3 | 8.68 | 7.70 |
+| 811 | d16526f | 189.6 | 44.5 | 0.0 | 43.5 | 44.3 | 8.9 | 330.8 | 0.73 | 0.71 |
+| 812 | 0d23ab8 | 411.6 | 8.0 | 20.2 | 42.8 | 45.0 | 8.6 | 536.2 | 6.35 | 6.13 |
+| 812 | d16526f | 199.1 | 47.6 | 0.0 | 47.3 | 46.6 | 9.4 | 350.2 | 0.70 | 0.73 |
+| 813 | 0d23ab8 | 400.1 | 7.3 | 19.7 | 42.3 | 43.1 | 8.2 | 520.8 | 8.68 | 6.08 |
+| 813 | d16526f | 180.4 | 42.8 | 0.0 | 42.3 | 42.0 | 8.7 | 316.1 | 0.73 | 0.78 |
+
+- **Gains:** the failover gap is 8 to 12 times shorter, and the put p99 and the slowest delete are lower in every pair. The CPU
+  ratios of the pairs are 0.59, 0.65 and 0.61, against a target of a third. All of that gain is in the catalog. The host's own
+  count of whole runs, with the failover trials and the replayer, agrees: 590, 608 and 570 s against 948, 918 and 888.
+- **Losses, in every pair:** the archive p99 is 6 to 7 s higher, which the batches intend. The interactive p50 is 1.1 to 1.7 s
+  higher, the campaign p99 5 to 10 s, and the makespan 4 to 9 s. There are 6 to 8% fewer mounts, and 14 to 27% more bytes are
+  read from tape. No run isolated the cause of the longer recall waits.
+- The interactive p99 has no consistent direction.
+
+The only later change to the programs, e783f23, affects a repeated PUT whose buffer is out of space. These runs refused no put.
