@@ -131,7 +131,7 @@ class MachineRun:
         put_rate, recall_rate = map(self.get_worker_rate, (plan.archive_bytes_per_s, plan.recall_bytes_per_s))
         mean_file_bytes = (plan.file_bytes + max(plan.file_bytes, plan.max_file_bytes)) / 2
         phase_bytes = worker.index * GOLDEN_RATIO % 1 * mean_file_bytes
-        delay_s = phase_bytes / put_rate
+        delay_s = min(phase_bytes / put_rate, plan.warm_up_s + plan.window_s)
         self.run_stream(
             "load", worker.index, endpoint=self.select_gateways(worker), file_bytes=plan.file_bytes,
             max_file_bytes=plan.max_file_bytes, start_unix_s=self.options.start_unix_s + delay_s,
