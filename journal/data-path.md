@@ -345,3 +345,18 @@ So this machine's storage does not take two replicas at 1.5 GB/s. `experiments/q
 buffers further ahead. In tmpfs, alternating in threes, that gave 1.14, 1.28, 1.28, 1.11, 1.32, 1.41 against 1.07, 1.15, 1.12, 1.00, 1.09, 1.15,
 with the gateway's thread 77 to 96% busy: the next limit. It was not kept. It doubles a stream's share of the 40 pooled buffers, was not
 measured with many streams, and has no room to gain on this disk.
+
+## Figures that were not measured again
+
+The last runs were on 8-core VMs with 25 GB of disk, on busy hosts. `fio`'s repeat of the mixed load ran out of space there.
+These figures are from earlier builds:
+
+| Measure | Machine | Result |
+|---|---|---|
+| Ingest of 2 streams of 10 GB | 32 cores | 0.61, 0.70, 0.63 GB/s: 128 to 143% of `fio` |
+| Mixed load at the device; `fio` on the same bytes | 32 cores | 2.73, 0.96, 1.10; 1.13, 0.68, 0.77 GB/s |
+| A drive's share of its cap | 32 cores | 98.6 to 99.4%, and 92.3 in one run of twenty |
+| `bench/large_file.py`, 10 GB in RAM | 8 cores | At most 83 MiB resident in any `ftad` |
+| 100,000 files of 4 KiB: `put -r`, `get -r`, `audit --deep` | 8 cores, `b34f50a` | 92, 31, 22 s |
+
+With 100 stalled clients, two of three VMs fell to 73 and 81% of their rate; an earlier VM had 101 and 91%. That was not profiled.

@@ -27,3 +27,6 @@ limit was the readers' share of the nodes' cores.
 
 The runs of `0d23ab8` in this layout failed in their set-up. Its two holders would send 1.2 GB/s at the same rate each, and
 sent 0.7 to 1.0 in the former layout. The gain of four times is therefore an estimate.
+
+A later run measured both on the same 24 machines, three files each: 3.7, 3.6 and 3.5 GB/s against 0.65, 1.01, 0.87, with
+`iperf3` at 3.5. The old rate depends on which two machines hold the file.

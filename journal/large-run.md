@@ -57,3 +57,13 @@ The run had six refused reservations, and 2 GB free on the fullest disk.
 
 The slowness verdict belongs to buffer nodes, and the catalog's choice of a tape copy does not see it. Using it needs a cost in
 `queue_recalls`, the same in the simulator's model, and a rule for a mount that is already reading. That was not built.
+
+## Files of 2 to 10 GB on 32 workers
+
+The first attempt is void. Its operator's script stopped the cluster while five generators were still running, and three operations failed
+after that. Part of the delay was the benchmark's: a generator whose first file fell after the end still slept until then, which is fixed.
+Until the stop, PUTs took 98 s at the median and 182 at worst, and the audit was clean.
+
+The second is in `docs/performance.md`. Its generators stop following their files when the window ends, so they saw only 5 of 16 archived; the
+drives' counter shows both copies of all. The report's rate criteria mean nothing with so few files, and its PUT criterion is missed, 242 s against
+71, because sizes differ fourfold and streams by 2.4 times. The network figure is from the whole run, 361 GB sent, not from the window.

@@ -51,3 +51,7 @@ On later machines, with `iperf3` (8 streams to each node) measured beside each t
 More streams lose. The shorter timeout recovers part of that, which points to lost packets. With the usual streams it ran
 only once, on other machines: 339 MB/s (85% of the cap) and 313. That combination deserves alternating runs. Recalls still
 miss 80% narrowly, and the cause is not isolated.
+
+Nine further pairs on three groups of machines, with `iperf3` at 12 streams to the one destination, gave recalls 77 to 107%, and
+eight of them over 80. Archival reached 85 to 95% where the tape server's cores were at most 82% busy, and 68 to 76% on a machine where they were
+at least 90%. One archive trial is left out, because its `iperf3` used three senders.

@@ -65,3 +65,15 @@ client waiting for longer than its 60 s timeout (calculated for 130 MB/s, not ob
 block, until three quarters have arrived: a node is slow at a quarter of the others' speed, so the last quarter costs as much
 as a whole new upload. The server discards input for up to 30 s after a refusal, so the client also had to notice the
 half-closed connection while it sends.
+
+## Eight buffer nodes
+
+With eight nodes, and clients on their own machines, the p99 after the alarm is 0.8 to 1.9 times the quiet one. So the 2 to 2.5
+times above came from the layout of three nodes, not from the replacement copy. `docs/performance.md` has the trials. What misses now is the time to the alarm:
+
+- A link of 100 Mbit/s was reported after 13.7 s (a trial before the last changes), 14.8 and 9.8 s. The first two came from late
+  answers, just after the 12 s for which a busy link is remembered. Why no transfer test came first was not isolated. One guess is that
+  nothing reports the waits of a client whose own gateway is slow.
+- Another link trial was discarded: the node was still flagged 33 s after its disk's cap had been lifted. A flagged node is compared
+  with a control result that may be 60 s old, here 178 MB/s.
+- In four trials, a client's upload was refused by the slow gateway and ended on another. One upload, begun 40 s before the fault, took 75 s without a retry.
