@@ -99,21 +99,39 @@ trips to the second replica and one request from each drive.
 
 One quiet client's p50 was 3.38 ms for a PUT and 1.05 for a HEAD, against 2.74 and 0.73.
 
-### Changes
+### Each change by itself
 
-**None of these has been timed, alone or together.** The last column is the cost that the change addresses, and so an upper bound.
+The main job's CPU time varies by 20% between consecutive runs on one 8-core VM. Two versions that run **at the same time**
+on one VM share that noise: the roles that a change does not touch then agree within 3%. One such pair a row, in CPU-seconds:
 
-| Change | Cost in the profile |
-|---|---|
-| `Durability::deferred`: background calls use the next quorum commit | The replication of about 45,000 transactions, 36 s |
-| A claim counts the mounts of one dataset, instead of listing the datasets of all mounts | 3.7 s |
-| Planner settings last for the session, not for each call | 3.6 s |
-| A direct write completes on its own thread | 3 to 5% of each C++ role, and one wake-up for each message |
-| `sync_drives` stores only changes of cartridge, fault or `mount` | 1.7 s for 26,000 updates |
-| `located_replicas` lists the unavailable nodes once for each statement | Two index lookups for each locality and each claimed job |
-| The admission queue visits only queues with calls | 3% of the server |
-| A wake-up trigger uses an assignment; a single request locks its incarnation directly | 1.5 s; 2.4 s |
-| A lookup by path no longer initializes the walk to the root | Part of 3.4 s |
+| Change | Without | With | Of which |
+|---|---|---|---|
+| `Durability::deferred`: background calls use the next quorum commit | 502 | 481 | PostgreSQL 300 to 274. The estimate was 36 s |
+| The seven SQL changes below | 420 | 410 | PostgreSQL 243 to 231. The estimate was up to 15 s |
+| A direct write completes on its own thread | 497 | 495 | The C++ roles 212 to 206, which is at the limit of the method |
+| [The upload pool](upload-pool.md), and huge pages for the backends' heaps | 398 | 382 | PostgreSQL 232 to 219 |
+
+None of the first three changes a quiet client's latency. Deferral does not change the PUT rate of six nodes either: 4,345, 4,385
+and 6,191 a second with it, and 4,495, 4,476 and 6,462 without. All stay, for their CPU time.
+
+The SQL changes were: a claim counts the mounts of one dataset; planner settings last for the session; `sync_drives` stores
+only changes of cartridge, fault or `mount`; `located_replicas` lists the unavailable nodes once; a wake-up trigger uses an
+assignment; a single request locks its incarnation directly; and a lookup by path does not initialize the walk to the root.
+They were not timed apart, nor was the admission queue's list of waiting queues.
+
+Small transactions are slow because they are cold. A begin and a commit of one upload execute 3.7 million instructions in
+2.6 ms, and 38% of them start plans. CPU time of one backend in µs, for batches of one, with the variants interleaved:
+
+| Variant | Begin | Commit | Lookup of a file | Claim | Empty transaction |
+|---|---|---|---|---|---|
+| Before | 1,009 | 1,694 | 708 | 1,444 | 201 |
+| `glibc.malloc.hugetlb=1` (chosen) | 946 | 1,583 | 666 | 1,325 | 200 |
+| `malloc` keeps freed memory | 975 | 1,653 | 693 | 1,390 | 199 |
+| Both | 939 | 1,556 | 659 | 1,326 | 199 |
+| A superuser, who skips the checks of privileges (rejected) | 989 | 1,638 | 686 | 1,368 | 201 |
+
+The recent checks cost little. The second record of a request's key takes 57 µs of a commit. `select_pin_account` and
+`has_hidden_commits` are not among the main job's 90 most costly functions, and an ordinary upload calls neither.
 
 ### Dropped or not built
 

@@ -73,6 +73,11 @@ takeover fell from 5.2, 4.0 and 4.7 s to 3.8, 3.7 and 3.4 s.
 The guess that the view dominates was wrong. The policy visited every recall queue four times a tick, and copied and sorted
 their demands three times. Two of the visits now use small indexes of the tapes, and one copy and usually one sort are gone.
 The simulator's report for `lab_day.py --load 5.5 --duration-s 300 --seed 101`, with `delete_grace_fraction=0`, is unchanged.
-**The gain with 5 million recalls has not been measured.** The view alone exceeds the target, so this cannot suffice.
+With a million recalls on 5,000 tapes, in alternating runs on one VM, deciding took 11.6 and 11.7 ms at the median against 13.3
+and 16.0, and the whole decision's p99 was 60 and 69 ms against 65 and 74. The view alone exceeds the target, so this cannot suffice.
+
+What remains of the leader's CPU time is cache misses: the walks of the `std::map` of recall queues 15%, `find_tape` 10%,
+`add_read_demands` 8%, `is_mountable` 4%, and `malloc` 10%. A sorted vector would save the first, an estimated 2 ms, but a
+snapshot in arbitrary order would then take quadratic time.
 
 Not built: demands for only each claimant's first queues, and folding the progress of running mounts outside the tick.

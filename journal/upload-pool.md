@@ -44,7 +44,7 @@ a conflict can arise during any upload, so the commit repeats it. Two things dif
 - **Replicas are reserved after the registration.** An order to unlink can therefore precede its replica. The commit is then
   fenced, and the node's cleanup of stale uploads removes the replica.
 
-Sixteen seeds of the checker with 930 faults had no violation. Half of them ran with
+Twenty seeds of the checker with 1,203 faults had no violation. Eight of them ran with
 `--faults 'buffer|reply|machine|cluster'`.
 
 ## Costs
