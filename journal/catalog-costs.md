@@ -140,3 +140,72 @@ The recent checks cost little. The second record of a request's key takes 57 µs
   catalog never issued, which halts the cluster (R7).
 - **One request for many tiny replicas** addresses about 11% of a tiny PUT's cost, and is the largest remaining item.
 - **libpq on the network threads** would remove one or two of the four wake-ups that a call has over a direct connection.
+
+## Profiles of the misses
+
+These are of the final code, from `perf` on all cores of an 8-core VM, with `track_functions` on. The main job's profile above
+still holds: the later changes took about 11% from it, mostly in PostgreSQL.
+
+### Roofline of a file
+
+| From PUT to two tapes, in a steady stream | Needed | Measured |
+|---|---|---|
+| Round trips that the client waits for, beside its own | The second replica, and one quorum commit | Two to the second replica, and one commit |
+| Requests of the drives | 2 | 2 |
+| Catalog calls | 1, and a share of five batched ones | The same, and 1/128 of a registration |
+| Transactions | Near 0 | 0.09; in the main job, about 7 |
+| SQL statements | Near 0, in sets | About 15 for a batch of commits. A claim runs a cursor step for each job |
+| Rows | 13 inserted, 3 updated and 5 deleted | The same, and the request's second record |
+| WAL, kB | 4.8 | 5.4, with page images |
+| CPU time of the primary's backends, ms | 0.12 for those rows | 1.04 |
+
+### PUTs: twice the rate, and 80% of it with 500 nodes
+
+CPU time in ms for each PUT. All three runs saturate the VM, so the rate is 8 cores divided by the sum.
+
+| Processes | `control-plane put` | 6 buffer nodes | 250 + 250 nodes |
+|---|---|---|---|
+| Buffer nodes | 1.04 | 0.76 | 3.48 |
+| Tape servers | 0.26 | 0.06 | 1.07 |
+| The primary's backends | 1.04 | 0.38 | 1.35 |
+| Replication and replay | 0.24 | 0.17 | 0.44 |
+| Supervisors, with the catalog server | 0.12 | 0.05 | 0.34 |
+| Clients | 0.15 | 0.11 | 0.29 |
+| Tape copies for each PUT | 2 | 0.6 | 2 |
+| Transactions for each PUT | 0.09 | 0.05 | 0.22 |
+
+**Twice the rate** needs 30% less. The backends' time goes to claims (36%), commits (30%), notices (12%), records (11%) and
+registrations (3%). In the buffer nodes, `sendmsg`, `poll` and `recvfrom` take 26%, `malloc` and `free` 12%, and opening files 7%.
+The next steps are a claim without a cursor, and one request for many small replicas. Each addresses about a tenth.
+
+**500 nodes** reach 22 to 25%, down from a third, probably because the upload pool raised the rate of six nodes. A gateway among 250
+gets four or five PUTs a second, too few to keep a pool. The two clusters also do different work: six nodes postpone 70% of their
+archiving. Against a small cluster that keeps up, which is the first column, the CPU times give 41%. Two thirds of the cost is in the node
+processes, which would have their own machines. An idle buffer node wakes 68 times a second and a tape server 38 times: 28 and
+17 for periodic checks, 10 for the state follower and 8 for the accept loop. Without any idle cost, the sum would fall by a fifth.
+
+**Under overload** the rate is up to 40% below that of 0.1.0 on one VM, and 4 and 18% below on another. The upload pool is not the
+cause: on the second VM, the rate was 3,037 and 2,447 with it, and 3,101 and 2,491 without. It was not traced further.
+
+### A quiet HEAD
+
+It takes 0.4 to 0.9 ms longer than in 0.1.0, for a file as for a directory. Of its CPU time, the backend takes 0.94 ms (the
+lookup 0.43), replication 0.86, the catalog server 0.41, the gateway 0.29 and the client 0.29. The server's share matches the difference.
+
+| Design | Result |
+|---|---|
+| The sender writes a message itself, and completes the write itself | Built. No gain in latency shows above the noise |
+| Huge pages | Built. 40 µs |
+| The network thread sends the query, and wakes the backend's thread afterwards | Not built. It takes one of the four extra wake-ups off the path, about 0.1 ms, but sends under the dispatcher's mutex |
+| A separate plan for directories | Not built. It saves at most 0.18 ms, and only for the benchmark's kind of path |
+| Reads under a lease, without a quorum commit | Rejected. It would save the replication, but R1 would depend on clocks |
+
+### Discarded runs
+
+Two runs were lost to the measuring scripts, and repeated. One of 600 s had its buffer disks unmounted. One of 2,000 nodes
+reused the secrets of the run before, so its nodes rightly waited for their missing disks.
+
+### Memory
+
+The preload of the ten hot tapes sends very large requests. Four backends keep 500 to 760 MB of heap afterwards. The others stayed
+under 50 MB through 2.4 million PUTs.

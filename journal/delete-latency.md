@@ -138,3 +138,23 @@ one run a row, in this order. Scaled down: each delete takes a million files. Th
 
 The listed delete is unchanged, and its 37 ms misses twice the quiet 11 ms. The p99 was 44 ms before the list began, so the
 work that follows the directory's purge is a suspect. It was not traced.
+
+## At full size
+
+With 10 million files, the pipeline purges a directory of 5 million in 144, 120 and 128 s, against 141, 154 and 125 s on 0.1.0.
+
+**The repack is what raises the latency of the listed delete.** On a cluster that has deleted nothing else, the PUT p99 until the
+list is purged is 9, 18 and 16 ms against a quiet 8, 18 and 14. After the directory's purge it is 133 to 148 ms before the list
+even begins, and 41 to 126 ms during it. That repack moves files of 100 bytes, which is the worst case.
+
+**A list is purged 15 to 29% more slowly than on 0.1.0,** in 185, 169 and 171 s. It has no directory to walk, so one thread
+does all the work. Profile of a directory of a million files on a slow VM, in µs of the backend's elapsed time for each:
+
+| Step | Directory | List |
+|---|---|---|
+| Detach the names; of which marking their second records | 18; 14 | In the request |
+| Remove the second records (`confirm_deletes`), which 0.1.0 does not have | 7 | The same |
+| Remove the file, its segments and its jobs | 25 | The same |
+
+A second thread would close the gap, at the cost of the latency that the section on [the listed paths](#the-listed-paths) gained.
+The purge is within its 300 s, so it stays at one.

@@ -81,3 +81,18 @@ What remains of the leader's CPU time is cache misses: the walks of the `std::ma
 snapshot in arbitrary order would then take quadratic time.
 
 Not built: demands for only each claimant's first queues, and folding the progress of running mounts outside the tick.
+
+## The final profile
+
+5 million recalls queued, one member, and all roles on one saturated 8-core VM. One run on each of three VMs, in ms:
+
+| Step | p50 | p99 | 0.1.0: p50 | p99 |
+|---|---|---|---|---|
+| View | 9.5, 9.2, 8.8 | 37, 37, 34 | 16, 15, 12 | 59, 50, 41 |
+| Decide | 20, 13, 16 | 50, 40, 40 | 14, 13, 9.3 | 49, 38, 27 |
+| Apply | 2.4, 1.1, 2.1 | 29, 26, 39 | 2.2, 2.5, 1.6 | 37, 66, 33 |
+| The whole decision | 31, 23, 26 | 82, 64, 66 | 34, 30, 23 | 90, 79, 59 |
+
+The cheaper view pays for a policy that does more. Each step's p99 is about 30 ms above its median, even that of the 2 ms
+`apply`, which points to waits for a core among the 400 drives' threads. A higher priority for the leader and its backend
+would need `CAP_SYS_NICE`, and was not tried.

@@ -83,3 +83,13 @@ The profile of `ftad` is flat. Over 40% is in the kernel, led by thread wake-ups
 One change was tried: checking the disk's identity every 0.5 s instead of 0.1 s. Context switches fell to 69,000 and 68,000
 from 83,000 and 72,000, but the rate was 1,610 and 1,568 against 2,002 and 1,534, so it was reverted. That build also had
 unrelated changes. Not built: event-driven replacements for the other 0.1 s timers (prober, state follower, loaded drives).
+
+## 2,000 nodes that join at once
+
+In one trial on seven VMs, a member started 20 s late, and the new catalog had no primary until then. All 2,000 nodes then
+joined at once. Four live nodes expired within 8 s, and each revived after about 0.5 s: the scheduler leader twice, and one tape
+server of each library, the first of which took 11 s to start. None expired in that trial's failover, or in three trials with an ordinary start.
+
+The suspected cause, which was not confirmed: these are the nodes that receive a list of 25,000 tapes or more. Asio writes 64 KiB
+for each turn of a network thread, which was serving hundreds of joins. A heartbeat's answer waits behind that list on the
+same connection, and a node sends no heartbeat before it has the last answer.

@@ -50,6 +50,6 @@ Twenty seeds of the checker with 1,203 faults had no violation. Eight of them ra
 ## Costs
 
 - A PUT outside a stream of six a second, one with `Expect: 100-continue`, and a larger one still make two calls. For a
-  small file that remains about 1 ms slower than in 0.1.0.
+  small file that remains 1 to 2 ms slower than in 0.1.0.
 - The end of a stream aborts up to 256 uploads. Each leaves two notices and one bit of a tombstone.
 - A refused PUT in a stream writes two replicas first.
