@@ -101,3 +101,13 @@ keep 16 MiB, so the size would have to be a variable in the members and the back
   upstream, although it needed more WAL. Each new order reset the stall timer.
 - **With five members, a stalled copy waited for any other member to catch up,** which under faults is nearly always one. Its
   clone came after four stalls, or 150 s. This fits seed 5114, whose logs no longer exist.
+
+### The final build against 8867226
+
+One run of each ran at the same time, on neighbouring machines: 82% and 71% (three and five members) against 65% and 81%. The draw of
+faults dominates. The median verification took 1.9 to 2.1 s against 2.3 to 2.6. But from the first call until a backup node streams,
+the median was 1.4 and 1.9 s against 0.75 and 0.85. **That cause is not established.** The suspects are the freeze of the system
+tables, which every new primary repeats, and the huge pages of the backends' heaps. Neither was timed by itself on one core.
+
+The first three runs of each size in [performance.md](../docs/performance.md#faults-on-machines-of-one-core) are from d16526f, and
+the fourth from e783f23, which differs by one condition in the upload pool.

@@ -32,3 +32,9 @@ The catalog primary's trials were repeated on `1a0cd4f`, whose processes [search
 for the primary. The gaps were 7.89, 8.02, 7.26, 9.31 and 6.09 s after SIGKILL, and 6.68, 7.78, 8.77, 6.89 and 7.48 s after a
 pause: the mean rose by 1.0 and 0.3 s. No request failed and no mount was lost. Ten trials just before these lost no mount
 either, but their gaps were not kept.
+
+## The cut-off machine on 0d23ab8
+
+With the members on 8-core VMs, three trials of `bench/cut_off.py` took 5.8 to 7.1 s until the promotion, 13.9 to 16.5 s until mounts
+were assigned, and 11 to 16 s until the full rate. The worst PUT took 15.0 to 18.6 s. The first build with our own election took 0.65 to
+0.68, 2.57 to 2.67 and 2 s, with a worst PUT of 1.15 s. The figures in the manual are from members with 4 cores.
