@@ -123,8 +123,9 @@ class MemberDamage:
     def survives_checkpoint(self) -> bool:
         """Until a checkpoint, a page that the replay has replaced is intact only in the shared buffers."""
         def write_buffers() -> bool:
+            start_position = self._member.get_wal_position()
             write_checkpoint(self._primary, self._member)
-            return True
+            return self._member.get_redo_position() >= start_position  # During a failover, CHECKPOINT can do nothing.
         with self.injector.reserve_nodes(self.injector.cluster.list_nodes("catalog")):
             return self._retry_step(write_buffers) and self.is_on_disk()
 

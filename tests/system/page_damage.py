@@ -93,6 +93,15 @@ class Member:
             cursor.execute(sql, parameters or None)
             return list(cursor.fetchall()) if cursor.description else []
 
+    def get_wal_position(self) -> int:
+        """Returns the end of the WAL that the member has applied."""
+        return int(self.query("SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() "
+                              "ELSE pg_current_wal_flush_lsn() END - '0/0'")[0][0])
+
+    def get_redo_position(self) -> int:
+        """Returns the WAL position before which every change is in the member's files."""
+        return int(self.query("SELECT redo_lsn - '0/0' FROM pg_control_checkpoint()")[0][0])
+
     def find_relation_path(self, relation: str) -> pathlib.Path:
         return self.postgresql_directory / str(self.query("SELECT pg_relation_filepath(%s)", relation)[0][0])
 
