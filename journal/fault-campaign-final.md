@@ -1,9 +1,95 @@
-# The history checker against migration, retirement and shared commits
+# The final fault campaigns
 
-[promise-checks.md](../docs/promise-checks.md#current-result) has the result on 25b6f6d. The soak ran on 4c95fcf, which precedes the
-shared quorum commits (9d7ba1f). None of these runs includes ca24b10, which freezes the database's row.
+[promise-checks.md](../docs/promise-checks.md#current-result) has the campaign and the loaded run on e783f23, and the soak on d16526f.
+The only change of the product between the two is one condition in the upload pool.
 
-## Changes to the checker
+## Narrowing the allowance
+
+The documents came to promise more, so the checks on d16526f and e783f23 are stricter than those on 25b6f6d:
+
+| Before | Now |
+|---|---|
+| After a cleared commit bit, a repeat could delete, move or replace a file | `repeated_change`, `wrong_file` or `destroyed_copy` |
+| After a stale page of `tapes`, the run gave `clear-halt` | Any halt fails the run |
+| `undetected_damage` excluded `pg_xact` | It covers a zeroed, changed or truncated page of `pg_xact` |
+
+`fatal_log_line` had matched `amcheck`'s `item order invariant violated for index "files_pkey"` (seed 5014). It now skips only
+`invariant violated for index "`. Matching only the programs' own `invariant violated at` was rejected, because a reworded message would
+then pass silently. A test reads that message from the programs, and requires that the pattern matches it.
+
+## The result on d16526f
+
+| Run | Runs | Faults | Operations | Failing |
+|---|---|---|---|---|
+| `--seeds 7000-7047` | 48 | 3,964 | 475,061 | 7041, an exception in the checker; its faults are not counted |
+| `--seeds 7100-7107 --faults 'catalog\|cluster\|machine'` | 8 | 413 | 44,874 | None |
+| `--seeds 7200-7207 --faults damaged_catalog` | 8 | 264 | 65,312 | None |
+| `--damage-seeds 7300-7323` | 24 | 37 | 261,331 | None |
+| The 14 seeds that had failed on 25b6f6d | 14 | 559 | 128,356 | None |
+| `loaded_run.py` at load 5.5, seed 7000 | 1 | 64 | 72,355 | None |
+
+All ran on virtual machines of 8 cores. Of the 30 damage runs, 24 had the allowance, and 7 to their end: 5323, 7304, 7312, 7314, 7315, 7317
+and 7320. On e783f23 those were 8301, 8303, 8304, 8312, 8313 and 8315 to 8317. A seed does not fix the interleaving, so one pass of an old
+seed is weak evidence for its fix. Before d16526f, 34 runs on a81d557 (seeds from 6500) had no violation.
+
+**These runs missed a defect.** On d16526f a repeated PUT got 507 if it took a pooled upload and a disk filled during its body.
+`replay_differs` rejects that answer, but no repeat in the 102 seeds got a 507, and no probe pairs a repeat with a full disk. The workload
+does use the pool: in two runs that lost only the replies of `register_uploads` (7403 and 7404), 88 such faults were reached, with no violation.
+
+The gates do not apply to a loaded run, and both missed them. On e783f23 the replayer had 69 refused puts, and p99 waits of 55 s for archive,
+73 s for interactive recalls and 297 s for campaigns. On d16526f those were 59, 68 s, 102 s and 335 s.
+
+## Two errors of the checker
+
+Each has a test that failed before its correction. Each seed then ran once more, with the same programs, on a shared machine of 32 cores.
+
+| Seed | Cause | Correction | Second run |
+|---|---|---|---|
+| 7041 | The pin probe listed a replica directory while `unmounted_buffer` removed it, and raised `FileNotFoundError` | The scan continues with the next disk | 98 faults, no violation |
+| 8034 | `undetected_damage` relied on a `CHECKPOINT` that did nothing | It is repeated until the member's redo position has passed the WAL that it had applied | 118 faults, no violation |
+
+In 8034 block 1 of `entry_links_pkey` was zeroed while all five members were stopped. `pg_waldump` of a backup node's WAL shows a full-page image
+of that block at 0/E16A2D0, after the member's redo position 0/E135518. So recovery restored the page in the shared buffers, and the member was
+rightly verified. The checker's `CHECKPOINT` coincided with a promotion. The first checkpoint record after the damage was written about 0.5 s
+after the checker had read the file and reported it. The member's file later had an intact page. The logs do not show which server got the `CHECKPOINT`.
+
+## The result on 25b6f6d
+
+The soak ran on 4c95fcf, which precedes the shared quorum commits (9d7ba1f). None of these runs includes ca24b10, which freezes the database's row.
+
+In 140 runs with 6,708 faults and 1,546,628 operations, the checks found no lost acknowledged write, wrong bytes or destroyed
+copy, outside the allowance. **15 runs fail**, and in four of them the service stopped and did not return.
+
+| Run | Runs | Faults | Operations | Failing |
+|---|---|---|---|---|
+| `--seeds 5000-5063`; 25 have five members, and 26 drop all [wake-ups](../docs/liveness.md#wake-ups) | 64 | 5,128 | 667,552 | **6** |
+| `--seeds 5100-5115 --faults 'catalog\|cluster\|machine'` | 16 | 863 | 130,934 | **1** |
+| `--seeds 3531,5200-5215 --faults damaged_catalog` | 17 | 573 | 185,662 | **1** |
+| `--damage-seeds 3465,3542,5300-5339`; 30 had the allowance, 14 of them to their end | 42 | 73 | 493,443 | **6** |
+| [`loaded_run.py`](../docs/promise-checks.md#under-the-labs-load) at load 5.5, seed 5000 | 1 | 71 | 69,037 | **1** |
+
+The first four rows are arguments of `campaign.py --duration-s 180`. Each seed ran once, with the test build and its data in
+RAM, four at a time on virtual machines of 8 cores (AMD EPYC). The three seeds below 5000 ran on a shared machine of 32 cores.
+The loaded run had a virtual machine of its own. Under the faults, 468 migrations and 503 retirements were seen to finish.
+
+| Failing seeds | Conditions | Effect |
+|---|---|---|
+| 5049 | Five members, and no damage to the catalog. The primary's clock had jumped by 1 h each way | **No status for over 120 s**, with a primary and four standbys. The cause is not established. One group's history is `inconclusive` |
+| Damage 5323, 5339 | A stale page of `tapes` under the primary | **The cluster [halts](../docs/catalog-verification.md#damage-under-a-running-member)**, and again after `clear-halt` |
+| Damage 3542, 5322 | A zeroed page of `pg_xact` under the primary | Its clones cannot open the database, and both standbys stay damaged. **In 3542 the service stops.** FTA now freezes the database's row to prevent this; these runs precede that change |
+| Damage 3465 | A stale page of `pg_xact` | Two members stay in dispute over `request_outcomes`, and ask for `trust-member` |
+| Damage 5331 | A truncated file of `pg_xact` | The member stalls when it is cloned, and does not recover. The other two serve |
+| 5114 | Five members; a partition and further failovers during a rewind | The member needs 186 s to recover, and the limit is 150 s |
+| 5028, 5052, 5212 | Full pools and no wake-ups; 3 of the 10 such runs | Tape space returns 35 to 42 s or more after the clients stop, and the deadline is 30 s |
+| Loaded run | The restart that cuts the reclaim deadline to 120 s | 810 tapes are still being repacked at that deadline. The replayer found no violation |
+| 5013, 5027 | An empty library disk | A `retired` tape is listed as `retiring` again |
+| 5014 | A stale index page of a stopped member | A false alarm: the checker takes `amcheck`'s report of that page for a `fatal_log_line` |
+
+**The soak passes.** `bench/soak.py --seed 5000` checks for 30 minutes, without faults, that memory, descriptors, tables and
+indexes level off. With the release build, in RAM on the shared machine, it wrote 46,504 files, deleted 38,512 and recalled
+38,464. No request was retried, the oldest unreclaimed delete was 189 s old (the deadline is 300 s), and the deep audit was clean.
+
+## Changes to the checker for 25b6f6d
 
 - Odd seeds migrate and retire under the faults. A closing probe revokes a token across a failover.
 - The allowance accepted any effect of a repeat. It now accepts a repeated PUT on a free name, and other changes only after a
@@ -30,10 +116,10 @@ D marks a damage seed. All ran on a shared machine of 32 cores.
 | D5323, D5339 | The halt returns after the pass and `clear-halt`. That fits the documented case of a page that has reached all members |
 | 4012, 5028, 5052, 5212 | The same conditions had [failed and been fixed](fault-campaign-election.md#defects-of-the-product) before. The grace period and the shared commits are new since then; neither was tested as the cause |
 | 4011, 5013, 5027 | In 4011 the empty disk had lost the retired tape's label. The tape was `retiring` in one listing, and `retired` in all later ones. No file was on it |
-| 5014 | The pattern `invariant violated` also matches `item order invariant violated for index "files_pkey"`, 3 s after that index was damaged. The pattern is unchanged |
+| 5014 | The pattern `invariant violated` also matches `item order invariant violated for index "files_pkey"`, 3 s after that index was damaged. |
 | Loaded run | It has no earlier result at load 5.5, so it is not known whether 8 cores can repack that much in 120 s |
 
-## The previous result
+## The result on 5cc4347
 
 These are all the runs on commit 5cc4347, with the test build. None lost an acknowledged write or served wrong bytes, outside
 [the allowance](../docs/promise-checks.md#the-allowance) for damage under a running primary, and none destroyed a copy. **One damaged page can still
