@@ -200,3 +200,24 @@ so only the sum of the first three columns compares the catalogs. The last two c
 - The interactive p99 has no consistent direction.
 
 The only later change to the programs, e783f23, affects a repeated PUT whose buffer is out of space. These runs refused no put.
+
+## e783f23 against the baseline
+
+`lab_day.py --load 5 --duration-s 80` with `--skip-reclaim`, by the same method on another such VM, without failover trials. The host
+withheld 6 CPU-seconds in the third run, and about 1 in the others. Every run met the gates with no violation, refused put or
+unfinished operation, and left 1.1 to 1.5 GB of dead bytes. `Catalog` is the sum of `postgresql`, `catalog` and `other`. Unlike
+the `CPU` column of the sections up to 1a0cd4f, `Cluster` is `cluster_cpu_s`, which leaves out the replayer.
+
+| Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Delete max | Mounts | Makespan | Tape reads, MB | Catalog | Cluster |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 821 | f3846de | 15.4 | 32.5 | 57.1 | 21.6 | 0.070 | 0.164 | 820 | 131.8 | 164 | 399.8 | 495.9 |
+| 821 | e783f23 | 13.4 | 33.3 | 65.0 | 29.2 | 0.013 | 0.086 | 703 | 124.7 | 189 | 195.2 | 280.1 |
+| 822 | f3846de | 15.2 | 36.2 | 66.7 | 21.3 | 0.020 | 0.153 | 861 | 137.5 | 198 | 424.5 | 524.5 |
+| 822 | e783f23 | 13.5 | 31.0 | 60.7 | 29.3 | 0.014 | 0.090 | 744 | 126.2 | 222 | 209.7 | 295.3 |
+| 823 | f3846de | 11.9 | 29.7 | 55.2 | 21.3 | 0.022 | 0.172 | 785 | 128.5 | 153 | 373.3 | 462.5 |
+| 823 | e783f23 | 12.3 | 26.6 | 65.2 | 29.2 | 0.022 | 0.077 | 692 | 125.8 | 172 | 195.5 | 278.6 |
+
+In every pair the CPU time is 40 to 44% lower, there are 12 to 14% fewer mounts, the makespan is 3 to 11 s shorter, and the
+archive p99 is 8 s higher. Each recall wait is better in some pairs and worse in others, and its median is inside the baseline's
+range: the interactive p50 is 13.4 s against 15.2, its p99 31.0 against 32.5, and the campaign p99 65.0 against 57.1. The
+scheduling changes aim at the highest sustained load, which traces this short do not measure.
