@@ -163,3 +163,9 @@ disk. Every machine also had a kill, pause, clock jump or full disk at intervals
 A second has a quorum if, throughout it, a majority of the members runs, is connected and has disk space. It has a status if
 any buffer node answers within 1 s. Much of the miss is [verification](../docs/catalog-verification.md): a restarted member cannot
 lead before its pass, which took 2 to 11 s on one core.
+
+## Separate machines, with power loss
+
+Besides the six clusters in [promise-checks.md](../docs/promise-checks.md#on-separate-machines), which ran e783f23, six ran d16526f without damaged
+pages: 618 faults on their own machines, 38,695 operations and no violation. With damaged pages, a status came within 1 s in 66 and 73%
+(three members) and 76 and 78% (five) of the seconds with a quorum.

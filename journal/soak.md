@@ -154,3 +154,19 @@ wrote 46,112 files, deleted 38,112 and recalled 38,080, on tapes that were 81% l
 | PostgreSQL primary, median MB | 917 | 946 | 952 | 954 |
 | Largest etcd, median MB | 34 | 36 | 39 | 39 |
 | Most descriptors of a buffer node, sustained | 89 | 86 | 86 | 84 |
+
+## Two runs after the upload pool
+
+| | d16526f, seed 7000 | e783f23, seed 9001 |
+|---|---|---|
+| Machine | A VM of 4 cores | The shared 32 cores, beside a campaign, simulations and, in the last quarter, the test suite |
+| Verdict | Passed | **Failed:** `sustained` of `tape-0`, 21.8 to 26.7 MB against a limit of 26.1 |
+| That statistic of `tape-0` by quarter, MB | 23.9, 28.3, 26.2, 26.1 | 24.0, 24.5, 21.8, 26.7 |
+| Median of `buffer-0`, MB | 31.1, 35.4, 37.8, 40.6 | 41.7, 47.1, 49.5, 54.0 |
+
+The commits differ by one condition in the gateway, and have the same tape server. The failing value is below the passing run's second
+quarter, the other three tape servers are level, and the criterion has 4 to 10% of false alarms. A backlog's read-ahead under the foreign load
+would fit. None of that shows the cause, and the run was not repeated. The next one needs a machine of its own.
+
+**All buffer nodes grew in both runs,** where an earlier run had 55, 56, 57 and 55 MB. The cache of stage statuses, which keeps finished
+requests up to 64 MiB, would explain 3 MB a quarter. No heap profile was taken, so a leak is not excluded.
