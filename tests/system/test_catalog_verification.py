@@ -56,7 +56,15 @@ def prepare_stale_page(catalog, name):
     page, = catalog.get_member(name).list_table_pages("public.unindexed")
     content = page.read()
     catalog.query_catalog("DELETE FROM public.unindexed")
-    assert count_stale_rows(catalog, None) == 0
+
+    def has_both_hint_bits():
+        """A read sets none while a neighbouring asynchronous commit is unflushed."""
+        assert count_stale_rows(catalog, None) == 0
+        return catalog.get_member().query(
+            "SELECT raw_flags @> '{HEAP_XMIN_COMMITTED,HEAP_XMAX_COMMITTED}' "
+            "FROM amcheck.heap_page_items(amcheck.get_raw_page('public.unindexed', 0)), "
+            "amcheck.heap_tuple_infomask_flags(t_infomask, t_infomask2)")[0][0]
+    wait_until(has_both_hint_bits)
     catalog.write_checkpoints(name)
     return lambda: page.write(content)
 
