@@ -61,7 +61,7 @@ size_t to_index(WorkClass work_class) { return static_cast<size_t>(work_class); 
 }  // namespace
 
 AdmissionQueue::AdmissionQueue(int core_count)
-    : sole_bulk_limit_(std::clamp(core_count * 3 / 4, kContendedBulkLimit, kSoleUserLimit)) {}
+    : core_count_(core_count), sole_bulk_limit_(std::clamp(core_count * 3 / 4, kContendedBulkLimit, kSoleUserLimit)) {}
 
 Status AdmissionQueue::push_call(Call& call) {
   User& user = users_[call.user];
@@ -103,6 +103,7 @@ bool AdmissionQueue::is_throttled(const QueueKey& key) const {
 }
 
 bool AdmissionQueue::can_start_function(const QueueKey& key, const FunctionQueue& queue, double now_s) {
+  if (now_s < functions_limited_until_s_ && queue.running_count >= core_count_) return false;
   const int extra_batch_count = static_cast<int>(queue.call_count / kCallsPerExtraBatch);
   const double interval_s = get_batch_interval_s(key.lane, queue.call_count, queue.last_call_count);
   const double due_at_s = is_throttled(key) ? throttled_until_s_ : queue.started_at_s + interval_s;

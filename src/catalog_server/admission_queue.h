@@ -37,6 +37,10 @@ class AdmissionQueue {
   // Removes the calls that have expired by `now_s`.
   std::vector<Call> remove_expired_calls(double now_s);
 
+  // Until `end_s`, a function runs on at most one backend for each core. Each further backend would plan its statements
+  // again, at the cost of the other functions.
+  void limit_functions_until(double end_s) { functions_limited_until_s_ = end_s; }
+
   // While `is_lagging`, bulk calls other than those of `read_only_functions` start at a low rate.
   void set_replay_lagging(bool is_lagging) { is_replay_lagging_ = is_lagging; }
   void set_read_only_functions(std::set<std::string> functions) { read_only_functions_ = std::move(functions); }
@@ -74,6 +78,7 @@ class AdmissionQueue {
   Batch fill_batch(const QueueKey& key, FunctionQueue& queue, User* first_user, double now_s);
   static Call pop_call(FunctionQueue& queue, User* user);
 
+  const int core_count_;
   const int sole_bulk_limit_;
   std::map<std::string, User> users_;
   User* const cluster_user_ = &users_[""];
@@ -88,6 +93,7 @@ class AdmissionQueue {
   std::set<std::string> read_only_functions_;
   bool is_replay_lagging_ = false;
   double throttled_until_s_ = 0;
+  double functions_limited_until_s_ = 0;
 };
 
 }  // namespace fta::catalog_server

@@ -89,6 +89,16 @@ TEST_F(AdmissionQueueTest, LeasesHaveAReserveAndDrivesPrecedeUsers) {
   EXPECT_EQ(pop_batches().at(0).work_class, WorkClass::node);
 }
 
+TEST_F(AdmissionQueueTest, LimitedFunctionRunsOnOneBackendForEachCore) {
+  queue.limit_functions_until(now_s + 1);
+  for (const char* user : {"a", "b", "c"}) ASSERT_TRUE(push_calls(3, "get_status", Lane::single, user));
+  EXPECT_EQ(pop_batches().size(), 8);
+  ASSERT_TRUE(push_calls(1, "look_up", Lane::batched, "a"));
+  EXPECT_EQ(pop_batches().at(0).get_function(), "look_up");
+  now_s += 1;
+  EXPECT_EQ(pop_batches().at(0).get_function(), "get_status");
+}
+
 TEST_F(AdmissionQueueTest, BacklogRefusesOnlyItsUser) {
   ASSERT_TRUE(push_calls(10, "poll", Lane::bulk, "heavy"));
   now_s += 11;

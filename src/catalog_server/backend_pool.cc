@@ -60,7 +60,7 @@ void BackendPool::run_backend(Backend& backend, double first_check_delay_s) {
     if (is_stopping_) return;
     lock.unlock();
     if (!has_job) {
-      if (is_warm_up_enabled_) warm_backend(backend);
+      if (is_warm_up_enabled_ && get_monotonic_s() >= warm_up_at_s_) warm_backend(backend);
       continue;
     }
     const std::function<void()> continuation = backend.job(get_connection(backend));

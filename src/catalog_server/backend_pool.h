@@ -27,6 +27,7 @@ class BackendPool {
 
   // While it is false, backends are connected only for a job.
   void set_warm_up_enabled(bool is_enabled) { is_warm_up_enabled_ = is_enabled; }
+  void postpone_warm_up(double time_s) { warm_up_at_s_ = time_s; }
 
  private:
   struct Backend {
@@ -44,6 +45,7 @@ class BackendPool {
   const std::map<std::string, std::string> parameters_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_warm_up_enabled_ = false;
+  std::atomic<double> warm_up_at_s_ = 0;  // Monotonic.
   std::mutex mutex_;
   std::deque<Backend> backends_;
   std::deque<Job> waiting_jobs_;  // Only while the jobs of an ended term still hold backends.

@@ -26,6 +26,7 @@ constexpr double kAverageWeight = 0.05;
 constexpr size_t kSplitPartCount = 4;
 
 constexpr double kExpiryIntervalS = 0.1;
+constexpr double kSlowStartS = 3;  // One core plans the common statements within this time.
 
 // A backend is given up, and replaced, once its calls have all expired and it has run for this long.
 constexpr double kMinAbandonDelayS = 30;
@@ -81,6 +82,13 @@ void Dispatcher::run_timers() {
                               : make_error(ErrorCode::unavailable, "the call expired in the catalog server"));
     }
   }
+}
+
+void Dispatcher::begin_slow_start() {
+  const double end_s = get_monotonic_s() + kSlowStartS;
+  pool_.postpone_warm_up(end_s);
+  const std::lock_guard lock(mutex_);
+  queue_.limit_functions_until(end_s);
 }
 
 void Dispatcher::set_replay_lagging(bool is_lagging) {

@@ -27,6 +27,9 @@ class Dispatcher {
   void request_stop() { is_stopped_ = true; }
   bool is_stopped() const { return is_stopped_; }
 
+  // Reserves the cores for the first calls of a term, which have to plan their statements.
+  void begin_slow_start();
+
   void set_member_count(size_t member_count) { requires_standby_ = member_count > 1; }
   void set_replay_lagging(bool is_lagging);
   void set_read_only_functions(std::set<std::string> functions);

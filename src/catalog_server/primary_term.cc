@@ -95,6 +95,7 @@ Status PrimaryTerm::begin() {
   auto request = FTA_TRY(query_as_superuser(kHistorySql).and_then(parse_json<BeginTerm>));
   request.term_id = term_id_;
   const std::vector<std::string> read_only_functions = FTA_TRY(call(request, kOwnCallTimeoutS));
+  dispatcher_.begin_slow_start();
   dispatcher_.set_read_only_functions({read_only_functions.begin(), read_only_functions.end()});
   threads_.push_back(run_periodically(kMonitorIntervalS, [this](const auto&) { monitor_postgresql(); }));
   threads_.push_back(run_periodically(kProbeIntervalS, [this](const auto&) { probe_catalog(); }));
