@@ -98,8 +98,14 @@ Status OrderExecutor::open_server() {
   return {};
 }
 
+// True if the election fences a copy that has replaced another, and may be unable to open without a primary.
+bool OrderExecutor::is_replacement_interrupted() const {
+  return state_.order.kind == OrderKind::fence && postgresql_.read_abandoned_position() != WalPosition() &&
+         postgresql_.needs_more_wal();
+}
+
 Status OrderExecutor::fence_server() {
-  if (postgresql_.is_promoted() || !postgresql_.is_started()) {
+  if (postgresql_.is_promoted() || !postgresql_.is_started() || is_replacement_interrupted()) {
     state_.server.is_running = false;
     callbacks_.report_state(state_);
     FTA_TRY(postgresql_.kill_server());
@@ -109,10 +115,11 @@ Status OrderExecutor::fence_server() {
       report_progress(OrderProgress::pending);
       FTA_TRY(postgresql_.restore_fallback_copy());
     }
-    if (postgresql_.is_empty()) {
+    if (postgresql_.is_empty() || is_replacement_interrupted()) {
       state_.server.is_empty = true;
       state_.server.position = postgresql_.read_abandoned_position();
-      return {};
+      if (postgresql_.is_empty()) return {};
+      report_progress(OrderProgress::done);  // Rule 10. If the copy does open, refresh_state replaces this report.
     }
     FTA_TRY(postgresql_.start_server());
   }
@@ -203,7 +210,7 @@ Status OrderExecutor::follow_primary() {
       spdlog::info("cloning {}", primary.name);
       FTA_TRY(abandon_copy({}));
       FTA_TRY(postgresql_.discard_data());
-      FTA_TRY(run_copy_program(postgresql_.make_clone_command(primary)));
+      FTA_TRY(postgresql_.clone_data(primary, std::bind_front(&OrderExecutor::run_copy_program, this)));
       FTA_TRY(postgresql_.end_change());
       FTA_TRY(take_replication_slot(*connection, postgresql_.get_slot_name()));  // A change of members can drop it.
     }
@@ -286,7 +293,8 @@ Status OrderExecutor::protect_commits(const WalPosition& confirmed_bound) {
   while (
       !runner_.update_election([&](const Election& election) { return election.is_held_by_others(confirmed_bound); })) {
     if (!has_complete_copy) return {};
-    if (get_monotonic_s() > deadline_s) {
+    if (get_monotonic_s() > deadline_s ||
+        !runner_.update_election(std::mem_fn(&Election::is_majority_running_without_self))) {
       spdlog::info("keeping a fallback copy, because no majority of the members has its WAL without it");
       return postgresql_.save_fallback_copy(std::bind_front(&OrderExecutor::run_copy_program, this));
     }

@@ -47,6 +47,7 @@ class OrderExecutor {
   Status monitor_server(const std::function<Result<bool>()>& is_fulfilled);
 
   Status open_server();
+  bool is_replacement_interrupted() const;
   Status fence_server();
   Status remove_unreached_timelines();
   Status rewind_copy(const NodeConfig& source, catalog::Connection& connection);

@@ -53,8 +53,8 @@ def test_rewind_keeps_a_segment_before_the_fork_instead_of_copying_it(catalog):
     assert segment_path.stat().st_mtime_ns == modified_at_ns
 
 
-def test_rewound_copy_without_a_backup_location_streams_the_wal_that_it_needs_to_open(catalog):
-    name = catalog.get_roles()[1]
+def leave_unfinished_rewind(catalog, name):
+    """Kills the standby `name`, and leaves a copy without a backup location that needs more WAL to open."""
     catalog.write_checkpoints(name)
     catalog.insert_rows(1)
     segment_name, offset = catalog.get_member().query(
@@ -68,6 +68,22 @@ def test_rewound_copy_without_a_backup_location_streams_the_wal_that_it_needs_to
         segment.seek(offset)
         segment.write(bytes((16 << 20) - offset))
     (directory / "abandoned-position.json").write_text('{"timeline": 1, "lsn": 1}')
+
+
+def test_unfinished_rewind_does_not_delay_the_election_after_a_restart_of_all(catalog):
+    wait_until_independent(catalog)
+    primary, name, other = catalog.get_roles()
+    leave_unfinished_rewind(catalog, name)
+    catalog.kill(primary, other)
+    log_length = len(catalog.read_log(name))
+    catalog.start(*MEMBERS)
+    catalog.check_recovery()
+    assert "stalled" not in catalog.read_log(name)[log_length:]
+
+
+def test_rewound_copy_without_a_backup_location_streams_the_wal_that_it_needs_to_open(catalog):
+    name = catalog.get_roles()[1]
+    leave_unfinished_rewind(catalog, name)
     log_length = len(catalog.read_log(name))
     catalog.start(name)
     catalog.check_recovery()

@@ -1,0 +1,16 @@
+#include "catalog_member/sync_method.h"
+
+#include <gtest/gtest.h>
+
+namespace fta::catalog_member {
+namespace {
+
+TEST(SyncMethod, SyncsTheFileSystemOnlyWithLittleUnwrittenData) {
+  EXPECT_TRUE(should_sync_file_system("MemFree: 900000 kB\nDirty:  200000 kB\nWriteback:  0 kB\n"));
+  EXPECT_FALSE(should_sync_file_system("MemFree: 9 kB\nDirty:  200000 kB\nWriteback:  100000 kB\n"));
+}
+
+TEST(SyncMethod, SyncsEachFileIfTheAmountIsUnknown) { EXPECT_FALSE(should_sync_file_system("")); }
+
+}  // namespace
+}  // namespace fta::catalog_member
