@@ -15,6 +15,7 @@ import collections
 import contextlib
 import itertools
 import json
+import math
 import os
 import random
 import socket
@@ -22,6 +23,7 @@ import subprocess
 import threading
 import time
 import urllib.request
+import uuid
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -75,6 +77,7 @@ class Injector:
         self.recorder = Recorder(options)
         self.recorder.append_record(jump_s=-unreverted_jump_s)
         self.is_member_usable = True
+        self.incarnation = uuid.uuid4().hex  # Changes with each kill and each power loss.
 
     def run_cluster_command(self, *arguments: str) -> None:
         command = [self.options.bin_directory / "fta", "cluster", *arguments, "--dir", self.options.dir]
@@ -106,6 +109,8 @@ class Injector:
             self.run_cluster_command(kind, node_name)
             yield
             self.run_cluster_command({"kill": "start", "pause": "resume"}[kind], node_name)
+        if kind == "kill":
+            self.incarnation = uuid.uuid4().hex
         self.is_member_usable = True
 
     def inject_faults(self) -> None:
@@ -134,11 +139,11 @@ class Injector:
             while True:
                 with contextlib.suppress(OSError):
                     while True:
-                        sender = channel.recv(256, socket.MSG_DONTWAIT).decode()
-                        self.recorder.append_record(sender=sender, recipient=self.options.host)
+                        sender, incarnation = channel.recv(512, socket.MSG_DONTWAIT).decode().split()
+                        self.recorder.append_record(sender=sender, recipient=self.options.host, incarnation=incarnation)
                 for member in self.options.members if self.is_member_usable else []:
                     with contextlib.suppress(OSError):
-                        channel.sendto(self.options.host.encode(), (member, BEACON_PORT))
+                        channel.sendto(f"{self.options.host} {self.incarnation}".encode(), (member, BEACON_PORT))
                 time.sleep(BEACON_INTERVAL_S)
 
 
@@ -166,38 +171,69 @@ def probe_status(options: argparse.Namespace) -> None:
             threading.Thread(target=request_status, args=(second, endpoint)).start()
 
 
-def list_quorum_seconds(records: list[dict[str, Any]]) -> set[int]:
-    """Returns the seconds throughout which some member exchanged beacons with a majority, itself included."""
+def list_majorities(records: list[dict[str, Any]]) -> dict[int, list[set[str]]]:
+    """Returns, by second, each majority that exchanged beacons with one member throughout it, as its incarnations."""
     times_s = collections.defaultdict(list)
-    for record in records:
-        if "sender" in record:
-            times_s[record["sender"], record["recipient"]].append(record["time_s"])
-    members = {sender for sender, _ in times_s}
-    seconds = {record["probed_second"] for record in records if "probed_second" in record}
+    incarnations = {}
+    for record in sorted((record for record in records if "sender" in record), key=lambda record: record["time_s"]):
+        second = math.floor(record["time_s"])
+        times_s[record["sender"], record["recipient"], second].append(record["time_s"])
+        incarnations[record["sender"], second] = record["incarnation"]
+    members = list_members(records)
 
     def is_connected(sender: str, recipient: str, second: int) -> bool:
-        inside_s = [time_s for time_s in times_s[sender, recipient] if second < time_s < second + 1]
-        gaps_s = (end_s - start_s for start_s, end_s in itertools.pairwise([second, *inside_s, second + 1]))
-        return bool(max(gaps_s) <= MAX_BEACON_GAP_S)
+        bounds_s = itertools.pairwise([second, *times_s[sender, recipient, second], second + 1])
+        return bool(max(end_s - start_s for start_s, end_s in bounds_s) <= MAX_BEACON_GAP_S)
 
-    return {second for second in seconds for center in members
-            if 2 * sum(is_connected(center, other, second) and is_connected(other, center, second)
-                       for other in members) > len(members)}
+    def list_connected_incarnations(center: str, second: int) -> set[str]:
+        return {incarnations[other, second] for other in members
+                if is_connected(center, other, second) and is_connected(other, center, second)}
+
+    return {second: [group for center in members
+                     if 2 * len(group := list_connected_incarnations(center, second)) > len(members)]
+            for second in sorted(record["probed_second"] for record in records if "probed_second" in record)}
+
+
+def list_members(records: list[dict[str, Any]]) -> set[str]:
+    return {record["sender"] for record in records if "sender" in record}
+
+
+def list_majority_seconds(records: list[dict[str, Any]]) -> set[int]:
+    return {second for second, groups in list_majorities(records).items() if groups}
+
+
+def list_quorum_seconds(records: list[dict[str, Any]]) -> set[int]:
+    """Returns the seconds in which rule 5 of docs/election.md allows a primary. It reads no state of the cluster.
+
+    A quorum is a majority of caught-up members, or any majority plus one. A restarted member counts as caught up after
+    one second in a quorum, however long it really takes.
+    """
+    member_count = len(list_members(records))
+    caught_up = {record["incarnation"] for record in records if "sender" in record and record["time_s"] < 0}
+    seconds = set()
+    for second, groups in list_majorities(records).items():
+        for group in groups:
+            if 2 * len(group & caught_up) > member_count or len(group) >= min(member_count, member_count // 2 + 2):
+                caught_up |= group
+                seconds.add(second)
+    return seconds
 
 
 def print_report(options: argparse.Namespace) -> None:
     records = [record for path in options.records for record in read_records(path)]
-    quorum_seconds = list_quorum_seconds(records)
 
-    def list_missed_seconds(max_latency_s: float) -> list[int]:
-        return sorted(quorum_seconds - {record["answered_second"] for record in records if "answered_second" in record
-                                        and record["time_s"] <= record["answered_second"] + max_latency_s})
+    def summarize_seconds(seconds: set[int]) -> dict[str, object]:
+        summary: dict[str, object] = {"second_count": len(seconds)}
+        for limit_s in MAX_LATENCY_S, ANSWER_TIMEOUT_S:
+            missed_seconds = seconds - {record["answered_second"] for record in records if "answered_second" in record
+                                        and record["time_s"] <= record["answered_second"] + limit_s}
+            summary[f"within_{limit_s}_s"] = {"fraction": round(1 - len(missed_seconds) / len(seconds), 3),
+                                              "missed_seconds": sorted(missed_seconds)}
+        return summary
 
-    fractions = {f"fraction_within_{limit_s}_s": round(1 - len(list_missed_seconds(limit_s)) / len(quorum_seconds), 3)
-                 for limit_s in (MAX_LATENCY_S, ANSWER_TIMEOUT_S)}
     print(json.dumps({"fault_count": sum("fault" in record for record in records),
-                      "quorum_second_count": len(quorum_seconds),
-                      **fractions, "missed_seconds": list_missed_seconds(MAX_LATENCY_S)}))
+                      "quorum": summarize_seconds(list_quorum_seconds(records)),
+                      "majority": summarize_seconds(list_majority_seconds(records))}))
 
 
 def main() -> None:
