@@ -98,12 +98,6 @@ bool Election::is_held_by_others(const WalPosition& position) const {
   return holders.size() >= get_majority();
 }
 
-bool Election::is_majority_running_without_self() const {
-  const Statuses others = select_members(
-      [&](const ElectionStatus& member) { return member.name != name_ && member.is_running && !member.is_empty; });
-  return others.size() >= get_majority();
-}
-
 ElectionMessage Election::make_message(const std::string& recipient) {
   const Peer& peer = peers_[recipient];
   ElectionMessage message{get_status(), ++sequence_number_, peer.received_incarnation, peer.received_sequence_number};

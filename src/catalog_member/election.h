@@ -45,8 +45,6 @@ class Election {
   bool is_established_primary() const;
   // True if the other members that have replayed the current term's WAL up to `position` are a majority of all.
   bool is_held_by_others(const WalPosition& position) const;
-  // True if the other members that run a complete copy are a majority of all.
-  bool is_majority_running_without_self() const;
   // True if a member or a change of the member list waits for a probe commit.
   bool is_probe_awaited() const;
   // For an operator: why there is no primary. Empty if there is one.

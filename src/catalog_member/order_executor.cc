@@ -21,6 +21,7 @@ constexpr double kRetryDelayS = 0.3;
 constexpr double kReplicationWaitS = 2;  // After a failover, the other standbys usually catch up within this time.
 constexpr int kStallFailureCount = 10;   // This many failed starts count as a stall.
 constexpr double kSampleIntervalS = 1;
+constexpr int kStallWalWaitCount = 4;  // Replay looks for more WAL five times a second.
 
 }  // namespace
 
@@ -91,21 +92,21 @@ Status OrderExecutor::monitor_server(const std::function<Result<bool>()>& is_ful
 }
 
 Status OrderExecutor::open_server() {
+  const int64_t first_wal_wait_count = callbacks_.get_wal_wait_count();
   while (!refresh_state()) {
     if (!postgresql_.is_started()) return make_error(ErrorCode::corrupt, "PostgreSQL has exited during recovery");
+    // A fenced server gets no more WAL, so the election need not wait for the stall timeout.
+    if (state_.order.kind == OrderKind::fence && state_.server.progress != OrderProgress::done &&
+        callbacks_.get_wal_wait_count() >= first_wal_wait_count + kStallWalWaitCount && postgresql_.needs_more_wal()) {
+      return make_error(ErrorCode::timeout, "its copy is unfinished, and needs WAL from a primary");
+    }
     FTA_TRY(wait_for_progress(kStartIntervalS));
   }
   return {};
 }
 
-// True if the election fences a copy that has replaced another, and may be unable to open without a primary.
-bool OrderExecutor::is_replacement_interrupted() const {
-  return state_.order.kind == OrderKind::fence && postgresql_.read_abandoned_position() != WalPosition() &&
-         postgresql_.needs_more_wal();
-}
-
 Status OrderExecutor::fence_server() {
-  if (postgresql_.is_promoted() || !postgresql_.is_started() || is_replacement_interrupted()) {
+  if (postgresql_.is_promoted() || !postgresql_.is_started()) {
     state_.server.is_running = false;
     callbacks_.report_state(state_);
     FTA_TRY(postgresql_.kill_server());
@@ -115,11 +116,10 @@ Status OrderExecutor::fence_server() {
       report_progress(OrderProgress::pending);
       FTA_TRY(postgresql_.restore_fallback_copy());
     }
-    if (postgresql_.is_empty() || is_replacement_interrupted()) {
+    if (postgresql_.is_empty()) {
       state_.server.is_empty = true;
       state_.server.position = postgresql_.read_abandoned_position();
-      if (postgresql_.is_empty()) return {};
-      report_progress(OrderProgress::done);  // Rule 10. If the copy does open, refresh_state replaces this report.
+      return {};
     }
     FTA_TRY(postgresql_.start_server());
   }
@@ -293,8 +293,7 @@ Status OrderExecutor::protect_commits(const WalPosition& confirmed_bound) {
   while (
       !runner_.update_election([&](const Election& election) { return election.is_held_by_others(confirmed_bound); })) {
     if (!has_complete_copy) return {};
-    if (get_monotonic_s() > deadline_s ||
-        !runner_.update_election(std::mem_fn(&Election::is_majority_running_without_self))) {
+    if (get_monotonic_s() > deadline_s) {
       spdlog::info("keeping a fallback copy, because no majority of the members has its WAL without it");
       return postgresql_.save_fallback_copy(std::bind_front(&OrderExecutor::run_copy_program, this));
     }

@@ -24,6 +24,7 @@ struct ExecutorCallbacks {
   std::function<bool(const std::string& primary, int stall_count)> should_replace_copy;
   // Whether other members differ, and need this copy to decide between them.
   std::function<bool()> is_witness_needed;
+  std::function<int64_t()> get_wal_wait_count;  // See ServerLog.
 };
 
 // Must be used by one thread, with which its children end.
@@ -47,7 +48,6 @@ class OrderExecutor {
   Status monitor_server(const std::function<Result<bool>()>& is_fulfilled);
 
   Status open_server();
-  bool is_replacement_interrupted() const;
   Status fence_server();
   Status remove_unreached_timelines();
   Status rewind_copy(const NodeConfig& source, catalog::Connection& connection);

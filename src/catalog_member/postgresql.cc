@@ -169,7 +169,7 @@ WalPosition Postgresql::read_abandoned_position() const {
 }
 
 Status Postgresql::sync_copy(const std::string& path, const ProgramRunner& run_program) const {
-  if (should_sync_file_system())
+  if (should_sync_file_system(path))
     return run_program({FTA_TRY(find_program("sync")), "--file-system", path, path + "/pg_wal"});
   return run_program({get_program("initdb"), "--sync-only", path});
 }
@@ -209,7 +209,9 @@ Status Postgresql::remove_fallback_copy() const {
 
 Status Postgresql::forget_previous_copy() const {
   FTA_TRY(remove_fallback_copy());
-  return directory_.remove(kAbandonedPositionFile);
+  if (!directory_.contains(kAbandonedPositionFile)) return {};
+  FTA_TRY(directory_.remove(kAbandonedPositionFile));
+  return sync_directory(directory_.get_path("."));  // Later commits exceed that position.
 }
 
 std::string Postgresql::make_peer_connection_string(const NodeConfig& peer, const std::string& application_name) const {
@@ -256,7 +258,7 @@ Status Postgresql::write_configuration() const {
   }
   parameters.insert(
       {{"listen_addresses", node_.listen_address}, {"port", std::to_string(node_.port)}, {"cluster_name", "fta"}});
-  parameters.try_emplace("recovery_init_sync_method", should_sync_file_system() ? "syncfs" : "fsync");
+  parameters.try_emplace("recovery_init_sync_method", should_sync_file_system(get_data_path()) ? "syncfs" : "fsync");
   std::string text;
   for (const auto& [name, value] : parameters) text += format_parameter_line(name, value);
   FTA_TRY(directory_.write(make_data_path("postgresql.conf"), fmt::format("{}include '../{}'\n", text, kRoleFile)));

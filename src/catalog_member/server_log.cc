@@ -9,15 +9,17 @@
 namespace fta::catalog_member {
 
 LogFinding classify_log_line(std::string_view line) {
+  constexpr std::string_view kSeverityEnd = ":  ";
+  const size_t offset = line.find(kSeverityEnd);
+  const std::string_view message = offset == line.npos ? "" : line.substr(offset + kSeverityEnd.size());
+  if (line.starts_with("00000 ") && message.starts_with("waiting for WAL to become available"))
+    return LogFinding::wal_wait;
   // The SQLSTATEs are data_corrupted, index_corrupted, io_error and undefined_file.
   const bool is_corrupt = line.starts_with("XX001 ");
   const bool is_io_error = line.starts_with("58030 ");
   if (!is_corrupt && !is_io_error && !line.starts_with("XX002 ") && !line.starts_with("58P01 ")) {
     return LogFinding::none;
   }
-  constexpr std::string_view kSeverityEnd = ":  ";
-  const size_t offset = line.find(kSeverityEnd);
-  const std::string_view message = offset == line.npos ? "" : line.substr(offset + kSeverityEnd.size());
   const bool has_wrong_checksum =
       message.starts_with("invalid page in block") || message.starts_with("checksum verification failure");
   const bool is_damage =
@@ -30,7 +32,7 @@ Result<std::unique_ptr<ServerLog>> ServerLog::start(Verifier& verifier) {
   if (::pipe2(descriptors, O_CLOEXEC) != 0) return make_system_error("pipe", "for PostgreSQL's log");
   std::unique_ptr<ServerLog> log(new ServerLog);
   log->write_descriptor_ = descriptors[1];
-  log->reader_ = std::jthread([&verifier, read_descriptor = descriptors[0]] {
+  log->reader_ = std::jthread([&verifier, &self = *log, read_descriptor = descriptors[0]] {
     __gnu_cxx::stdio_filebuf<char> buffer(read_descriptor, std::ios::in);
     std::istream stream(&buffer);
     for (std::string line; std::getline(stream, line);) {
@@ -38,6 +40,7 @@ Result<std::unique_ptr<ServerLog>> ServerLog::start(Verifier& verifier) {
       const LogFinding finding = classify_log_line(line);
       if (finding == LogFinding::damage) verifier.record_damage(line.substr(line.find("] ") + 2));
       if (finding == LogFinding::suspicion) verifier.request_pass();
+      if (finding == LogFinding::wal_wait) ++self.wal_wait_count_;
     }
   });
   return log;

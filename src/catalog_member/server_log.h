@@ -1,6 +1,7 @@
-// Forwards PostgreSQL's log to standard error, and finds the reports of damage in it.
+// Forwards PostgreSQL's log to standard error, and finds the reports of damage and of missing WAL in it.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <thread>
 
@@ -15,6 +16,7 @@ enum class LogFinding {
   none,
   suspicion,  // A corruption or I/O error, which a concurrent change of the schema can cause too.
   damage,     // A page with a wrong checksum, or one that the disk cannot read.
+  wal_wait,   // Replay has reached the end of the WAL that it can get.
 };
 
 LogFinding classify_log_line(std::string_view line);
@@ -28,11 +30,14 @@ class ServerLog {
 
   // To become the server's standard error.
   int get_descriptor() const { return write_descriptor_; }
+  // The number of LogFinding::wal_wait so far.
+  int64_t get_wal_wait_count() const { return wal_wait_count_; }
 
  private:
   ServerLog() = default;
 
   int write_descriptor_ = -1;
+  std::atomic<int64_t> wal_wait_count_ = 0;
   std::jthread reader_;
 };
 

@@ -107,7 +107,8 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
                 return std::ranges::any_of(members_.get_states(), [](const auto& entry) {
                   return !entry.second.verification.dispute.empty();
                 });
-              }})
+              },
+              [&] { return log->get_wal_wait_count(); }})
       .execute_orders(stop);
 }
 

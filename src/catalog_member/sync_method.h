@@ -7,9 +7,9 @@
 namespace fta::catalog_member {
 
 // `memory_info` is the text of /proc/meminfo. False if that lacks the amounts of unwritten data.
-bool should_sync_file_system(const std::string& memory_info);
+bool has_little_unwritten_data(const std::string& memory_info);
 
-// The same for this machine, now.
-bool should_sync_file_system();
+// True if syncfs on `path` is cheap now, and as reliable as fsync.
+bool should_sync_file_system(const std::string& path);
 
 }  // namespace fta::catalog_member

@@ -103,7 +103,8 @@ bool AdmissionQueue::is_throttled(const QueueKey& key) const {
 }
 
 bool AdmissionQueue::can_start_function(const QueueKey& key, const FunctionQueue& queue, double now_s) {
-  if (now_s < functions_limited_until_s_ && queue.running_count >= core_count_) return false;
+  if (now_s < functions_limited_until_s_ && key.work_class != WorkClass::control && queue.running_count >= core_count_)
+    return false;
   const int extra_batch_count = static_cast<int>(queue.call_count / kCallsPerExtraBatch);
   const double interval_s = get_batch_interval_s(key.lane, queue.call_count, queue.last_call_count);
   const double due_at_s = is_throttled(key) ? throttled_until_s_ : queue.started_at_s + interval_s;

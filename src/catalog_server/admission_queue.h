@@ -37,8 +37,8 @@ class AdmissionQueue {
   // Removes the calls that have expired by `now_s`.
   std::vector<Call> remove_expired_calls(double now_s);
 
-  // Until `end_s`, a function runs on at most one backend for each core. Each further backend would plan its statements
-  // again, at the cost of the other functions.
+  // Until `end_s`, a function outside the class `control` runs on at most one backend for each core. Each further
+  // backend would plan its statements again, at the cost of the other functions.
   void limit_functions_until(double end_s) { functions_limited_until_s_ = end_s; }
 
   // While `is_lagging`, bulk calls other than those of `read_only_functions` start at a low rate.
