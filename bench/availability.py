@@ -6,8 +6,9 @@
     availability.py report RECORD...                                                       with the records of both
 
 `inject` changes the machine's clock and fills the file system of DIR, so it needs a dedicated machine. RECORD must be
-on another file system. The nodes must have their default names, and the hosts' names must be their addresses. After
-a power loss, start it again with the same arguments.
+on another file system. The nodes must have their default names, and the hosts' names must be their addresses. A
+member must be its machine's only node. After a power loss, start `inject` again with the same arguments, and no later
+than the nodes.
 """
 
 import argparse
@@ -15,7 +16,7 @@ import collections
 import contextlib
 import itertools
 import json
-import math
+import operator
 import os
 import random
 import socket
@@ -66,7 +67,7 @@ def shift_clock(jump_s: float) -> None:
 
 
 class Injector:
-    """Injects one machine's faults. A member sends beacons to the others while it runs and has disk space."""
+    """Injects one machine's faults. A member sends beacons to the others while it runs."""
 
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
@@ -76,7 +77,7 @@ class Injector:
         shift_clock(-unreverted_jump_s)
         self.recorder = Recorder(options)
         self.recorder.append_record(jump_s=-unreverted_jump_s)
-        self.is_member_usable = True
+        self.member_state = "usable"  # Or the kind of its fault.
         self.incarnation = uuid.uuid4().hex  # Changes with each kill and each power loss.
 
     def run_cluster_command(self, *arguments: str) -> None:
@@ -100,7 +101,7 @@ class Injector:
             shift_clock(-jump_s)
             self.recorder.append_record(jump_s=-jump_s)
             return
-        self.is_member_usable = False
+        self.member_state = kind
         if kind == "full-disk":
             self.fill_disk()
             yield
@@ -111,7 +112,7 @@ class Injector:
             self.run_cluster_command({"kill": "start", "pause": "resume"}[kind], node_name)
         if kind == "kill":
             self.incarnation = uuid.uuid4().hex
-        self.is_member_usable = True
+        self.member_state = "usable"
 
     def inject_faults(self) -> None:
         options = self.options
@@ -139,11 +140,12 @@ class Injector:
             while True:
                 with contextlib.suppress(OSError):
                     while True:
-                        sender, incarnation = channel.recv(512, socket.MSG_DONTWAIT).decode().split()
-                        self.recorder.append_record(sender=sender, recipient=self.options.host, incarnation=incarnation)
-                for member in self.options.members if self.is_member_usable else []:
+                        beacon = json.loads(channel.recv(1024, socket.MSG_DONTWAIT))
+                        self.recorder.append_record(**beacon, recipient=self.options.host)
+                beacon = {"sender": self.options.host, "incarnation": self.incarnation, "state": self.member_state}
+                for member in self.options.members if beacon["state"] in ("usable", "full-disk") else []:
                     with contextlib.suppress(OSError):
-                        channel.sendto(f"{self.options.host} {self.incarnation}".encode(), (member, BEACON_PORT))
+                        channel.sendto(json.dumps(beacon).encode(), (member, BEACON_PORT))
                 time.sleep(BEACON_INTERVAL_S)
 
 
@@ -171,56 +173,54 @@ def probe_status(options: argparse.Namespace) -> None:
             threading.Thread(target=request_status, args=(second, endpoint)).start()
 
 
-def list_majorities(records: list[dict[str, Any]]) -> dict[int, list[set[str]]]:
-    """Returns, by second, each majority that exchanged beacons with one member throughout it, as its incarnations."""
+def list_majority_seconds(records: list[dict[str, Any]]) -> set[int]:
+    """Returns the seconds throughout which some member exchanged beacons with a usable majority, itself included."""
     times_s = collections.defaultdict(list)
-    incarnations = {}
-    for record in sorted((record for record in records if "sender" in record), key=lambda record: record["time_s"]):
-        second = math.floor(record["time_s"])
-        times_s[record["sender"], record["recipient"], second].append(record["time_s"])
-        incarnations[record["sender"], second] = record["incarnation"]
+    for record in records:
+        if record.get("state") == "usable":
+            times_s[record["sender"], record["recipient"]].append(record["time_s"])
     members = list_members(records)
+    seconds = {record["probed_second"] for record in records if "probed_second" in record}
 
     def is_connected(sender: str, recipient: str, second: int) -> bool:
-        bounds_s = itertools.pairwise([second, *times_s[sender, recipient, second], second + 1])
-        return bool(max(end_s - start_s for start_s, end_s in bounds_s) <= MAX_BEACON_GAP_S)
+        inside_s = [time_s for time_s in times_s[sender, recipient] if second < time_s < second + 1]
+        gaps_s = (end_s - start_s for start_s, end_s in itertools.pairwise([second, *inside_s, second + 1]))
+        return bool(max(gaps_s) <= MAX_BEACON_GAP_S)
 
-    def list_connected_incarnations(center: str, second: int) -> set[str]:
-        return {incarnations[other, second] for other in members
-                if is_connected(center, other, second) and is_connected(other, center, second)}
-
-    return {second: [group for center in members
-                     if 2 * len(group := list_connected_incarnations(center, second)) > len(members)]
-            for second in sorted(record["probed_second"] for record in records if "probed_second" in record)}
+    return {second for second in seconds for center in members
+            if 2 * sum(is_connected(center, other, second) and is_connected(other, center, second)
+                       for other in members) > len(members)}
 
 
 def list_members(records: list[dict[str, Any]]) -> set[str]:
     return {record["sender"] for record in records if "sender" in record}
 
 
-def list_majority_seconds(records: list[dict[str, Any]]) -> set[int]:
-    return {second for second, groups in list_majorities(records).items() if groups}
-
-
 def list_quorum_seconds(records: list[dict[str, Any]]) -> set[int]:
-    """Returns the seconds in which rule 5 of docs/election.md allows a primary. It reads no state of the cluster.
+    """The same, without each restarted member until it has received beacons from a majority's worth of others.
 
-    A quorum is a majority of caught-up members, or any majority plus one. A restarted member counts as caught up after
-    one second in a quorum, however long it really takes.
+    Until then, rule 2 of docs/election.md lets it neither vote nor confirm commits. No later delay is excused.
     """
     member_count = len(list_members(records))
-    caught_up = {record["incarnation"] for record in records if "sender" in record and record["time_s"] < 0}
-    seconds = set()
-    for second, groups in list_majorities(records).items():
-        for group in groups:
-            if 2 * len(group & caught_up) > member_count or len(group) >= min(member_count, member_count // 2 + 2):
-                caught_up |= group
-                seconds.add(second)
-    return seconds
+    required_count = min(member_count - 1, member_count // 2 + 1)
+    incarnations: dict[str, str] = {}
+    heard_names: dict[str, set[str]] = collections.defaultdict(set)
+    marked_records = [dict(record) for record in sorted(records, key=operator.itemgetter("time_s"))]
+    for beacon in (record for record in marked_records if "sender" in record):
+        sender = beacon["sender"]
+        if sender != beacon["recipient"]:
+            heard_names[beacon["recipient"]].add(sender)
+        elif incarnations.setdefault(sender, beacon["incarnation"]) != beacon["incarnation"]:
+            incarnations[sender] = beacon["incarnation"]
+            heard_names[sender].clear()
+        if len(heard_names[sender]) < required_count:
+            beacon["state"] = "restarted"
+    return list_majority_seconds(marked_records)
 
 
 def print_report(options: argparse.Namespace) -> None:
     records = [record for path in options.records for record in read_records(path)]
+    probed_seconds = {record["probed_second"] for record in records if "probed_second" in record}
 
     def summarize_seconds(seconds: set[int]) -> dict[str, object]:
         summary: dict[str, object] = {"second_count": len(seconds)}
@@ -233,7 +233,8 @@ def print_report(options: argparse.Namespace) -> None:
 
     print(json.dumps({"fault_count": sum("fault" in record for record in records),
                       "quorum": summarize_seconds(list_quorum_seconds(records)),
-                      "majority": summarize_seconds(list_majority_seconds(records))}))
+                      "majority": summarize_seconds(list_majority_seconds(records)),
+                      "all": summarize_seconds(probed_seconds)}))
 
 
 def main() -> None:

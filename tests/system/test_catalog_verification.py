@@ -48,23 +48,24 @@ def fill_probe_table(catalog):
     catalog.acknowledged_ids.update(range(-ROW_COUNT, 0))
 
 
+def has_hint_bit_after_read(catalog, flag, expected_row_count):
+    """A read sets none while a neighbouring asynchronous commit is unflushed. A later one would send the whole page."""
+    assert count_stale_rows(catalog, None) == expected_row_count
+    return flag in catalog.get_member().query(
+        "SELECT raw_flags FROM amcheck.heap_page_items(amcheck.get_raw_page('public.unindexed', 0)), "
+        "amcheck.heap_tuple_infomask_flags(t_infomask, t_infomask2)")[0][0]
+
+
 def prepare_stale_page(catalog, name):
     """Returns a function that undoes a delete on member `name`. Only a comparison can reveal that."""
     catalog.query_catalog("CREATE TABLE public.unindexed WITH (autovacuum_enabled = off) AS SELECT 1 id")
     catalog.query_catalog("VACUUM FREEZE public.unindexed")  # A hint bit would send the stale page to the standbys.
+    wait_until(lambda: has_hint_bit_after_read(catalog, "HEAP_XMIN_COMMITTED", 1))
     catalog.write_checkpoints(name)
     page, = catalog.get_member(name).list_table_pages("public.unindexed")
     content = page.read()
     catalog.query_catalog("DELETE FROM public.unindexed")
-
-    def has_both_hint_bits():
-        """A read sets none while a neighbouring asynchronous commit is unflushed."""
-        assert count_stale_rows(catalog, None) == 0
-        return catalog.get_member().query(
-            "SELECT raw_flags @> '{HEAP_XMIN_COMMITTED,HEAP_XMAX_COMMITTED}' "
-            "FROM amcheck.heap_page_items(amcheck.get_raw_page('public.unindexed', 0)), "
-            "amcheck.heap_tuple_infomask_flags(t_infomask, t_infomask2)")[0][0]
-    wait_until(has_both_hint_bits)
+    wait_until(lambda: has_hint_bit_after_read(catalog, "HEAP_XMAX_COMMITTED", 0))
     catalog.write_checkpoints(name)
     return lambda: page.write(content)
 
