@@ -13,10 +13,8 @@ using StatusPointer = StageStatusCache::StatusPointer;
 
 constexpr size_t kBlockFileCount = 256;
 constexpr size_t kMaxRequestBytes = 16 << 20;
-constexpr size_t kMaxCacheBytes = 64 << 20;
 constexpr size_t kEntryOverheadBytes = 1024;
 constexpr double kLoadWaitTimeoutS = 10;
-constexpr double kReloadIntervalS = 600;  // Bounds how long a change that a damaged page has hidden stays unseen.
 
 std::string format_stage_file(const catalog::StageFile& file, int64_t started_at_s) {
   json::object object{{"path", decode_spelling(file.path)},
@@ -115,20 +113,20 @@ Result<StatusPointer> StageStatusCache::fetch_status(catalog::Catalog& catalog, 
     if (StatusPointer status = FTA_TRY(refresh_status(catalog, request_id, user))) return status;
   }
   Result<StatusPointer> status = load_status(catalog, request_id, user);
-  if (status) store_status(request_id, *status);
+  if (status) statuses_.store_status(request_id, *status, get_monotonic_s());
   if (has_claim) release_load(request_id);
   return status;
 }
 
 Result<StatusPointer> StageStatusCache::refresh_status(catalog::Catalog& catalog, const std::string& request_id,
                                                        const std::string& user) {
-  StatusPointer status = find_status(request_id);
+  StatusPointer status = statuses_.find_status(request_id, get_monotonic_s());
   if (!status || get_monotonic_s() > status->loaded_at_s + kReloadIntervalS) return nullptr;
   const auto changes = FTA_TRY(catalog.call(catalog::GetStageChanges{request_id, user, status->version}));
   if (changes.needs_reload) return nullptr;
   if (!changes.files.empty()) {
     status = apply_changes(*status, changes);
-    store_status(request_id, status);
+    statuses_.store_status(request_id, status, get_monotonic_s());
   }
   return status;
 }
@@ -146,16 +144,17 @@ void StageStatusCache::release_load(const std::string& request_id) {
   load_finished_.notify_all();
 }
 
-StatusPointer StageStatusCache::find_status(const std::string& request_id) {
+StatusPointer StageStatusStore::find_status(const std::string& request_id, double now_s) {
   const std::lock_guard lock(mutex_);
   const auto found = entries_by_id_.find(request_id);
   if (found == entries_by_id_.end()) return nullptr;
   entries_.splice(entries_.begin(), entries_, found->second);
+  entries_.front().used_at_s = now_s;
   return entries_.front().status;
 }
 
 // A concurrent poll can replace a status with an older one, which is still right for its own version.
-void StageStatusCache::store_status(const std::string& request_id, const StatusPointer& status) {
+void StageStatusStore::store_status(const std::string& request_id, const StatusPointer& status, double now_s) {
   const size_t memory_bytes = get_memory_bytes(*status);
   const std::lock_guard lock(mutex_);
   const auto remove_entry = [&](std::list<Entry>::iterator entry) {
@@ -164,9 +163,11 @@ void StageStatusCache::store_status(const std::string& request_id, const StatusP
     entries_.erase(entry);
   };
   if (const auto found = entries_by_id_.find(request_id); found != entries_by_id_.end()) remove_entry(found->second);
-  entries_by_id_[request_id] = entries_.insert(entries_.begin(), {request_id, status, memory_bytes});
+  entries_by_id_[request_id] = entries_.insert(entries_.begin(), {request_id, status, memory_bytes, now_s});
   memory_bytes_ += memory_bytes;
-  while (memory_bytes_ > kMaxCacheBytes) remove_entry(std::prev(entries_.end()));
+  while (!entries_.empty() && (memory_bytes_ > max_bytes_ || now_s > entries_.back().used_at_s + idle_timeout_s_)) {
+    remove_entry(std::prev(entries_.end()));
+  }
 }
 
 }  // namespace fta::gateway

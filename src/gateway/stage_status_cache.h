@@ -53,20 +53,47 @@ struct StageStatus {
   std::string next_cursor;  // If the request is too large to cache, GetStageRequest returns the rest from here.
 };
 
-// Thread-safe, and bounded in bytes.
-class StageStatusCache {
+// Statuses by request id. Storing one evicts the least recently used ones that exceed `max_bytes`, or have not been
+// used for `idle_timeout_s`. Each `now_s` is monotonic. Thread-safe.
+class StageStatusStore {
  public:
   using StatusPointer = std::shared_ptr<const StageStatus>;
 
-  // Every result is confirmed by a catalog call that began after this one (R1). Errors: those of GetStageRequest.
-  Result<StatusPointer> fetch_status(catalog::Catalog& catalog, const std::string& request_id, const std::string& user);
+  StageStatusStore(size_t max_bytes, double idle_timeout_s) : max_bytes_(max_bytes), idle_timeout_s_(idle_timeout_s) {}
+
+  // Returns null if the request has no entry.
+  StatusPointer find_status(const std::string& request_id, double now_s);
+  void store_status(const std::string& request_id, const StatusPointer& status, double now_s);
 
  private:
   struct Entry {
     std::string request_id;
     StatusPointer status;
     size_t memory_bytes = 0;
+    double used_at_s = 0;
   };
+
+  const size_t max_bytes_;
+  const double idle_timeout_s_;
+  std::mutex mutex_;
+  std::list<Entry> entries_;  // The most recently used first.
+  std::map<std::string, std::list<Entry>::iterator> entries_by_id_;
+  size_t memory_bytes_ = 0;
+};
+
+// Thread-safe, and bounded in bytes.
+class StageStatusCache {
+ public:
+  using StatusPointer = StageStatusStore::StatusPointer;
+
+  // Every result is confirmed by a catalog call that began after this one (R1). Errors: those of GetStageRequest.
+  Result<StatusPointer> fetch_status(catalog::Catalog& catalog, const std::string& request_id, const std::string& user);
+
+ private:
+  static constexpr size_t kMaxCacheBytes = 64 << 20;
+  // Bounds how long a change that a damaged page has hidden stays unseen. It is also the idle timeout, so that an idle
+  // entry's eviction never costs the catalog an additional load.
+  static constexpr double kReloadIntervalS = 600;
 
   // Returns null if the request must be loaded.
   Result<StatusPointer> refresh_status(catalog::Catalog& catalog, const std::string& request_id,
@@ -74,13 +101,9 @@ class StageStatusCache {
   // If another thread is loading the request, waits for that instead, and returns false.
   bool claim_load(const std::string& request_id);
   void release_load(const std::string& request_id);
-  StatusPointer find_status(const std::string& request_id);
-  void store_status(const std::string& request_id, const StatusPointer& status);
 
+  StageStatusStore statuses_{kMaxCacheBytes, kReloadIntervalS};
   std::mutex mutex_;
-  std::list<Entry> entries_;  // The most recently used first.
-  std::map<std::string, std::list<Entry>::iterator> entries_by_id_;
-  size_t memory_bytes_ = 0;
   std::set<std::string> loading_ids_;
   std::condition_variable load_finished_;
 };
