@@ -64,6 +64,7 @@ void ArchiveFeed::finish_file(bool is_written) {
       free_bytes_ += file.header.get_length();
       is_tape_full_ = false;
     }
+    if (small_files_.remove_file(file.header)) fetch_possible_.notify_all();
     files_.pop_front();
   }
   consume_bytes(skipped_bytes);
@@ -132,7 +133,7 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
 
 void ArchiveFeed::fetch_files(const std::stop_token& stop) {
   const auto can_fetch = [&] {
-    return !unfetched_files_.empty() &&
+    return !unfetched_files_.empty() && small_files_.can_add_file(unfetched_files_.front()->header) &&
            unfetched_files_.front()->stream_offset < consumed_offset_ + mount_.limits.fetch_lead_bytes;
   };
   while (true) {
@@ -140,6 +141,7 @@ void ArchiveFeed::fetch_files(const std::stop_token& stop) {
     if (!fetch_possible_.wait(lock, stop, can_fetch) || stop.stop_requested()) return;
     const std::shared_ptr<ClaimedFile> file = std::move(unfetched_files_.front());
     unfetched_files_.pop_front();
+    small_files_.add_file(file->header);
     lock.unlock();
     const Status status = fetch_file(*file, stop);
     if (status || stop.stop_requested()) continue;

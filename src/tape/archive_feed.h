@@ -5,6 +5,7 @@
 
 #include "tape/chunk_queue.h"
 #include "tape/mount.h"
+#include "tape/small_file_window.h"
 
 namespace fta::tape {
 
@@ -52,6 +53,7 @@ class ArchiveFeed {
   std::condition_variable_any fetch_possible_;
   std::deque<std::shared_ptr<ClaimedFile>> files_;
   std::deque<std::shared_ptr<ClaimedFile>> unfetched_files_;
+  SmallFileWindow small_files_;
   int64_t claimed_offset_ = 0;
   int64_t consumed_offset_ = 0;
   int64_t in_flight_bytes_ = 0;  // Those last consumed, which the drive is still writing.
