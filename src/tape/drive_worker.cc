@@ -1,5 +1,6 @@
 #include "tape/drive_worker.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "common/fault_point.h"
@@ -111,6 +112,8 @@ void DriveWorker::run_assignments(const std::stop_token& shutdown) {
     drive_->set_activity(catalog::DriveActivity::idle);
     if (const std::optional<Assignment> assignment = wait_for_assignment(shutdown)) {
       execute_assignment(*assignment, shutdown);
+      // Each thread of the mount used its own malloc arena, and free() releases only the top of an arena.
+      ::malloc_trim(0);
     } else if (drive_->get_device().is_cartridge_requested()) {
       unload();
     }
