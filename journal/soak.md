@@ -170,3 +170,80 @@ would fit. None of that shows the cause, and the run was not repeated. The next 
 
 **All buffer nodes grew in both runs,** where an earlier run had 55, 56, 57 and 55 MB. The cache of stage statuses, which keeps finished
 requests up to 64 MiB, would explain 3 MB a quarter. No heap profile was taken, so a leak is not excluded.
+
+## The causes of both
+
+All runs below used seed 9001 and shared 32 cores, with each other and with other work, at load averages of 70 to 310. Some ran
+under heaptrack, and some with a preloaded thread that logged `mallinfo2` and the resident size four times a second.
+
+### Buffer nodes
+
+| Live heap of `buffer-0` in heaptrack, MB, at | 300 s | 600 s | 900 s | 1,200 s | 1,500 s | 1,800 s |
+|---|---|---|---|---|---|---|
+| Stage status cache, before | 1.4 | 3.0 | 4.5 | 6.2 | | |
+| Everything else, before | 4.9 | 5.4 | 5.4 | 5.0 | | |
+| Stage status cache, with an idle timeout of 600 s | 1.1 | 2.7 | 3.2 | 3.2 | 3.2 | 3.2 |
+
+A poll reloads an entry of that age anyway, so this timeout adds no catalog work. A shorter one would, for clients that poll with
+backoff or through many gateways. Allocations under `compute_hmac` rose from 44 to 52 kB in 25 minutes, which was not investigated.
+
+### Tape servers
+
+Nothing leaks: the median live heap was 3.2 to 3.7 MB in every quarter. Thread stacks took 0.4 to 0.9 MB, and the feed's buffers have the
+size of their files. Two things varied:
+
+- **Read-ahead.** The live heap reached 8 to 22 MB for moments. In the profiled peaks, over 90% of the excess was records from `SegmentEncoder`.
+- **Free memory in malloc's arenas.** Each thread of a mount gets an arena, and 37 to 49 of them kept 12 to 18 MB resident. That moved
+  by 5 MB for minutes at a time, with a constant live heap. The failed run had no trace, so which of the two it met is unknown.
+
+| Tape servers after the fill, MB | Median resident | Peak resident | Peak live heap |
+|---|---|---|---|
+| Unchanged | 16 to 20 | 22 to 33 | 8 to 15 |
+| `MALLOC_ARENA_MAX=1` | 6 to 13 | 13 to 18 | 6 to 12 |
+| `malloc_trim` after each mount | 11 to 14 | 17 to 27 | 7 to 15 |
+| A window for small files that grows from 2 MiB (first 12 minutes) | 14 to 20 | 17 to 24 | 5 to 7 |
+| Trim and a fixed window of 2 MiB | 11 to 14 | 14 to 18 | 6 to 7 |
+| The same with one arena | 5 to 6 | 8 to 10 | 6 to 7 |
+| **Trim and the growing window (chosen)** | 11 to 15 | 15 to 21 | 6 to 7 |
+| The same with `MALLOC_ARENA_MAX=8` | 7 | 11 to 12 | 6 to 7 |
+
+The guess that the read-ahead is all waste was wrong. With a backlog of 6,000 files of 200 kB, drives waited for 4.6, 3.8 and 3.4% of their
+time, with a fixed window of 2 MiB for 11, 11 and 21%, and with 4 MiB for 10, 8 and 25%. So the window grows, and no longer limits a mount
+that has written 1 GB. **It lowers the peaks of short mounts, which are all that the soak's 25 MB tapes allow, and not a server's bound.**
+
+| Backlog in RAM, alternating runs at loads falling from 250 to 80 | Before: % of 400 MB/s | After | Before: % waiting | After |
+|---|---|---|---|---|
+| 6,000 files of 200 kB | 44, 50, 47, 92 | 40, 37, 60, 91 | 4.0, 5.1, 8.2, 5.6 | 5.3, 7.7, 7.2, 3.3 |
+| 200 of 10 MB | 58, 58, 94, 98 | 63, 66, 96, 98 | 2.3, 3.6, 2.0, 1.3 | 4.4, 6.0, 2.5, 1.2 |
+| 2 of 1 GB | 56, 50, 73, 96 | 57, 67, 78, 98 | 2.2, 1.5, 1.7, 1.6 | 2.9, 2.8, 1.6, 1.1 |
+
+A trim took 0.3 ms at the median and 4 ms at p99. With 50 drives a process (`lab_day.py --load 4 --duration-s 120 --seed 811`, which met its
+gates), it took 1.3 and 16 ms.
+
+### Runs
+
+| Code | Instrument | Minutes | Verdict |
+|---|---|---|---|
+| 7ba1767 | | 30 | **Failed:** the median memory of `catalog-0`'s PostgreSQL, 459 to 525 MB |
+| 7ba1767 | `mallinfo2` | 30 | Passed |
+| 7ba1767 | heaptrack | 20 | **Failed:** the memory of `tape-2` (median 20.9 to 25.6 MB) and of that PostgreSQL; the table and indexes of `uploads` |
+| Idle timeout and window | | 30 | **Failed:** the memory of `tape-1` (`sustained` 17.9 to 25.1 MB) |
+| The same | None; heaptrack | 30 | Both passed |
+| The same | `mallinfo2` | 30 | **Failed:** PostgreSQL's descriptors on `catalog-1` and `catalog-2`, and its memory `burst` on `catalog-1` |
+| The same with the trim behind a temporary switch | `mallinfo2` | 30 | Passed |
+| Idle timeout, window and trim, as committed | None, twice; `mallinfo2` | 30 | All three passed |
+| The same with `MALLOC_ARENA_MAX=8` | `mallinfo2` | 15 | Passed, but is shorter than a valid run |
+| One arena; trim; trim and fixed window; those with one arena; idle timeout and window | `mallinfo2` | 11 to 15 | Five runs, stopped to free the machine |
+
+Every completed run had a clean deep audit. Quarters have equal numbers of samples, and sampling slowed with the load, so they differed in length.
+
+### What remains
+
+- **A buffer node's resident memory steps up once, by about 10 MB,** with a constant live heap. The one node that had not stepped yet had a dynamic
+  trim threshold of 632 KiB in glibc, and the 20 others 768 KiB; each has 80 to 100 arenas. The allocation that raises it was not identified.
+  A step in the last quarter would fail the soak.
+- **A tape server's steps up by 2 to 3 MB.** Those with 47 or 48 arenas had 12.5 to 15.7 MB, and those with 37 to 40 had 11.1 to 13.5. In one
+  passing run, `sustained` rose from 13.6 to 17.2 MB between the second and third quarters, which a quarter later would have failed.
+- With eight arenas, the one short run had neither step, and its buffer nodes took 20 MB instead of 52. That limit was not adopted, because
+  transfers of large files allocate each range, and their speed with shared arenas was not measured.
+- The failures of PostgreSQL's metrics were not investigated.
