@@ -152,6 +152,12 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | A file within 33 bytes of a blank tape's space is deferred, and does not close its tape | The claim took the label for 100 bytes; it has 67 | `get_label_bytes` | `test_only_a_file_that_fits_a_blank_tape_closes_a_partly_written_one` |
 | After a failed thread creation a gateway runs no more cleanups; after `bad_alloc` a catalog batch's other callers wait forever (by reading) | The request handler caught the exception, and the counters stayed raised | The cleanup thread starts with its queue, and the two catalog functions are `noexcept` | None |
 
+## Found by repeating the system tests
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `test_primary_waits_for_a_clone_while_the_other_standby_is_down` does not see the clone start: 31 of 132 runs. The stall detector reads a WAL sender's LSN as `0/9` | glibc 2.36 moves `GLIBC_TUNABLES`, which was the first variable, so PostgreSQL had only its arguments' bytes for process titles. They contain the supervisor's pid: with four digits, a title ended in `sending backu` | A padding variable comes first | `test_process_title_of_a_wal_sender_contains_its_whole_lsn`, which fails without the fix |
+
 ## The systemd units
 
 The package was installed in a `systemd-nspawn` container, as one of three hosts on loopback. The timer restarted a killed

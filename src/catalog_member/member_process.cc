@@ -13,6 +13,8 @@
 namespace fta::catalog_member {
 namespace {
 
+constexpr size_t kProcessTitleBytes = 256;
+
 // Keeps the caller's variables for PostgreSQL from the children.
 void reset_environment(const MemberDirectory& directory) {
   std::map<std::string, std::string> variables = {{"HOME", directory.get_path(".")}, {"LC_ALL", "C"}};
@@ -22,6 +24,9 @@ void reset_environment(const MemberDirectory& directory) {
     if (const char* value = std::getenv(name)) variables[name] = value;
   }
   ::clearenv();
+  // PostgreSQL writes its process titles, which sample_activity reads, over its arguments and the adjacent variables.
+  // This one must precede GLIBC_TUNABLES, which glibc moves to another address.
+  ::setenv("FTA_PROCESS_TITLE_PADDING", std::string(kProcessTitleBytes, 'x').c_str(), 1);
   for (const auto& [name, value] : variables) ::setenv(name.c_str(), value.c_str(), 1);
 }
 

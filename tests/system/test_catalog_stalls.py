@@ -30,6 +30,16 @@ def start_blocked_clone(catalog, name, primary):
     wait_until(lambda: list_pids(catalog, primary, "sending backup"), description="the clone's start")
 
 
+def test_process_title_of_a_wal_sender_contains_its_whole_lsn(catalog):
+    """The supervisor reads PostgreSQL's progress from the process titles."""
+    primary = catalog.wait_for_leader("catalog")
+
+    def has_current_lsn_in_title():
+        (lsn,), = catalog.query_catalog("SELECT pg_current_wal_flush_lsn()")
+        return list_pids(catalog, primary, f" streaming {lsn}")
+    wait_until(has_current_lsn_in_title, description="a process title with the primary's LSN")
+
+
 def test_member_that_cannot_start_does_not_block_the_election_and_is_rebuilt(catalog):
     catalog.check_recovery()
     name = catalog.get_roles()[2]
