@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "catalog_member/copy_origin.h"
+#include "catalog_member/copy_replacement.h"
 #include "catalog_member/rewind_wal.h"
 #include "catalog_member/upstream.h"
 #include "catalog_member/wal_transfer.h"
@@ -45,7 +46,11 @@ Status OrderExecutor::execute_orders(const std::stop_token& stop) {
     if (error.code != ErrorCode::timeout) {
       if (const Status status = wait_for_progress(kRetryDelayS); !status) error = status.error();
     }
-    if (error.code != ErrorCode::timeout) continue;
+    // An election can have prevented the rebuild at the last stall.
+    const bool should_retry_rebuild = error.code == ErrorCode::corrupt && order.kind == OrderKind::follow &&
+                                      failed_start_count_ > kStallFailureCount &&
+                                      stall_detector_.get_stall_count() >= kRebuildStallCount;
+    if (error.code != ErrorCode::timeout && !should_retry_rebuild) continue;
     if (const Status status = recover_from_stall(); !status) spdlog::error("{}", status.error().message);
   }
   postgresql_.shut_down();
