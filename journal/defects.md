@@ -152,6 +152,13 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | A file within 33 bytes of a blank tape's space is deferred, and does not close its tape | The claim took the label for 100 bytes; it has 67 | `get_label_bytes` | `test_only_a_file_that_fits_a_blank_tape_closes_a_partly_written_one` |
 | After a failed thread creation a gateway runs no more cleanups; after `bad_alloc` a catalog batch's other callers wait forever (by reading) | The request handler caught the exception, and the counters stayed raised | The cleanup thread starts with its queue, and the two catalog functions are `noexcept` | None |
 
+## Found by repeating the system tests
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `test_primary_waits_for_a_clone_while_the_other_standby_is_down` does not see the clone start: 31 of 132 runs. The stall detector reads a WAL sender's LSN as `0/9` | glibc 2.36 moves `GLIBC_TUNABLES`, which was the first variable, so PostgreSQL had only its arguments' bytes for process titles. They contain the supervisor's pid: with four digits, a title ended in `sending backu` | A padding variable comes first | `test_process_title_of_a_wal_sender_contains_its_whole_lsn`, which fails without the fix |
+| A member that cannot start is not rebuilt within 60 s of switchovers: 7 of 24 runs at a load average near 200, with up to 52 failed starts | Only a stall, or every tenth failed start, could discard the copy, and an election at that moment prevented it | From the second stall on, each failed start tries again. The most was then 28 starts. At that load a start takes 2 to 3 s, so 3 of 24 runs still timed out | `test_member_that_cannot_start_is_rebuilt_although_the_primary_keeps_changing` |
+
 ## The systemd units
 
 The package was installed in a `systemd-nspawn` container, as one of three hosts on loopback. The timer restarted a killed
