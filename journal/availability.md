@@ -111,3 +111,57 @@ tables, which every new primary repeats, and the huge pages of the backends' hea
 
 The first three runs of each size in [performance.md](../docs/performance.md#faults-on-machines-of-one-core) are from d16526f, and
 the fourth from e783f23, which differs by one condition in the upload pool.
+
+## Third attempt
+
+The logs now lay outside the disk that loses power. They showed two defects that earlier runs had hidden:
+
+| Defect | Cost | Fix |
+|---|---|---|
+| A crash recovery syncs each of about 1,400 files | 7.3 s on a disk of 50 operations a second; 0.2 to 0.5 s otherwise | One `syncfs`, also after a rewind or clone. Its gain was not timed by itself |
+| After a power loss, a freshly rewound copy lacks WAL, and reports only after the stall timeout | 11 s without a primary | The supervisor counts PostgreSQL's `waiting for WAL` lines. The first fix reported such a copy as empty before its start; a review found that the others could then skip their comparison |
+
+### The first calls of a term
+
+A primary was killed every 12 s under the checker's clients, on machines of one core with two backup nodes. After the promotion its core
+was saturated for about 2 s, a fifth of it in zeroing new pages. The table has the median seconds from the kill to the answer.
+
+| Variant | Trials | HEAD | Status |
+|---|---|---|---|
+| **One status request** | | | |
+| Unchanged | 18 | 2.4 | 2.4 |
+| No huge pages | 6 | 2.5 | 2.5 |
+| Each class starts with one backend, and jobs share backends | 6 | 1.8 | 2.2 |
+| The same, without huge pages | 6 | 1.9 | 2.1 |
+| The same with huge pages, held calls, and a `malloc` that keeps freed memory | 6 | 1.6 | 2.2 |
+| **Four more status requests a second** | | | |
+| Unchanged | 16 | 2.5 | 2.5 |
+| Each class starts with one backend, and gains four a second | 16 | 1.8 | 2.7 |
+| The same, and one backend for each function (`experiments/slow-start-by-class.patch`) | 16 | 1.7 | 2.6 |
+| Only one backend for each function, and no warm-up meanwhile (**chosen**) | 16 | 2.2 | 2.2 |
+
+A backlog of unbatched calls had spread over eight backends, each of which planned the same statements. The limit by class serves batched
+calls best, but starves the unbatched ones, and one lock wait would block all users. The hosts' speed varied by about as much as the chosen gain.
+
+Also tried and removed: one query for the digests of 32 small tables (a pass took 1.2 to 2.2 s, against 1.0 to 2.3), and a fallback copy
+without the wait of 2 s when too few members run (a brief fault would start the copy of a large catalog).
+
+### The measure
+
+Two things differed from the run that set the target ([seed 1826](fault-campaign-machines.md#one-cluster-on-machines-of-one-core)) and from the election's rules.
+That run had no backup nodes and another outside schedule. And a restarted member may not vote before it has heard from enough others,
+so with three members no quorum exists while another is down. An independent review accepted both corrections. It rejected a third, the
+checker's timeout of 3 s in place of the limit of 1 s, and found that a first definition of the quorum excused too many seconds.
+
+The target is therefore judged at 1 s, in the worst of three clusters with seed 2, `checkpoint_timeout=30s` and the schedule below, all
+fixed before the runs. A group is one member's machine and two others. Power returns after 2 s, and the other faults last 6 or 7 s.
+
+| Second | Fault | Second | Fault |
+|---|---|---|---|
+| 15 | Group 0 is cut off | 122 | All three groups are separated |
+| 32 | Member 2 loses power | 143 | Member 0 is paused |
+| 50 | Group 1 cannot send | 161 | Member 2 has a slow disk |
+| 53 | Group 2 loses power | 178 | Group 0 cannot receive |
+| 75 | Member 1 has a slow network | 193 | Group 1 loses power |
+| 95 | All lose power | 207 | All lose power |
+| 100 | Member 0 loses power | | |

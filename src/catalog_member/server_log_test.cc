@@ -16,7 +16,12 @@ TEST(ServerLog, OnlyAnUnreadablePageProvesDamage) {
   EXPECT_EQ(classify_message("40P01", "ERROR:  deadlock detected"), LogFinding::none);
 }
 
+TEST(ServerLog, FindsAWaitForWal) {
+  EXPECT_EQ(classify_message("00000", "LOG:  waiting for WAL to become available at 0/9002000"), LogFinding::wal_wait);
+}
+
 TEST(ServerLog, UserTextIsNoReport) {
+  EXPECT_EQ(classify_message("P0001", "ERROR:  waiting for WAL to become available"), LogFinding::none);
   EXPECT_EQ(classify_message("P0001", "ERROR:  invalid page in block 3"), LogFinding::none);
   EXPECT_EQ(classify_log_line("\tXX001 [42] ERROR:  invalid page in block 3"), LogFinding::none);
 }
