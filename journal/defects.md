@@ -157,7 +157,8 @@ room and the refusal was right. The test now requires two nodes at exactly their
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | `test_primary_waits_for_a_clone_while_the_other_standby_is_down` does not see the clone start: 31 of 132 runs. The stall detector reads a WAL sender's LSN as `0/9` | glibc 2.36 moves `GLIBC_TUNABLES`, which was the first variable, so PostgreSQL had only its arguments' bytes for process titles. They contain the supervisor's pid: with four digits, a title ended in `sending backu` | A padding variable comes first | `test_process_title_of_a_wal_sender_contains_its_whole_lsn`, which fails without the fix |
-| A member that cannot start is not rebuilt within 60 s of switchovers: 7 of 24 runs at a load average near 200, with up to 52 failed starts | Only a stall, or every tenth failed start, could discard the copy, and an election at that moment prevented it | From the second stall on, each failed start tries again. The most was then 28 starts. At that load a start takes 2 to 3 s, so 3 of 24 runs still timed out | `test_member_that_cannot_start_is_rebuilt_although_the_primary_keeps_changing` |
+| A member that cannot start is not rebuilt within 60 s of switchovers: 7 of 24 runs at a load average near 200, with up to 52 failed starts | Only a stall, or every tenth failed start, could discard the copy, and an election at that moment prevented it | From the second stall on, each failed start tries again. 4 of 40 runs still timed out, which was first attributed to the load alone; see the next row | `test_member_that_cannot_start_is_rebuilt_although_the_primary_keeps_changing` |
+| The same, with up to 45 failed starts | The server can answer a query in the milliseconds before its replay fails. That reset the count of failed starts, and the next order then reset the stall count | Only a completed replay resets it. 68 of 68 runs passed, with at most 24 starts, at load averages up to about 110. Near 200 a start takes 2 to 3 s, which can still exceed the test's timeout | The same |
 
 ## The systemd units
 

@@ -131,6 +131,7 @@ Status OrderExecutor::fence_server() {
     // record.
     if (wal.is_detached &&
         (wal.lsn >= wal.received_lsn || state_.server.position >= FTA_TRY(find_wal_end(postgresql_.get_wal_path())))) {
+      failed_start_count_ = 0;  // Not earlier, because a server can answer queries just before its replay fails.
       return {};
     }
     FTA_TRY(wait_for_progress(kUrgentIntervalS));
@@ -379,7 +380,6 @@ Result<WalState> OrderExecutor::refresh_state() {
   Result<WalState> wal = postgresql_.query_wal_state([&] { return is_order_obsolete(); });
   if (wal || !is_order_obsolete()) state_.server.is_running = wal.has_value();
   if (wal) {
-    failed_start_count_ = 0;
     // A position that was read from the files no longer holds.
     if (state_.order.kind == OrderKind::fence && state_.server.position != WalPosition{wal->timeline, wal->lsn}) {
       state_.server.progress = OrderProgress::pending;

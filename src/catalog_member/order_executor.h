@@ -72,7 +72,7 @@ class OrderExecutor {
   std::stop_token stop_;
   ExecutorState state_;
   StallDetector stall_detector_{kStallTimeoutS};
-  int failed_start_count_ = 0;  // Of this copy, since its server last answered.
+  int failed_start_count_ = 0;  // Of this copy, since its server last replayed all of its WAL.
   double next_sample_at_s_ = 0;
   int64_t promoted_term_ = 0;
 };
