@@ -109,8 +109,7 @@ faults dominates. The median verification took 1.9 to 2.1 s against 2.3 to 2.6. 
 the median was 1.4 and 1.9 s against 0.75 and 0.85. **That cause is not established.** The suspects are the freeze of the system
 tables, which every new primary repeats, and the huge pages of the backends' heaps. Neither was timed by itself on one core.
 
-The first three runs of each size in [performance.md](../docs/performance.md#faults-on-machines-of-one-core) are from d16526f, and
-the fourth from e783f23, which differs by one condition in the upload pool.
+On d16526f, three members had 69, 60 and 65% (76, 69 and 74% within 3 s), and five had 82, 69 and 77% (85, 79 and 85%).
 
 ## Third attempt
 
@@ -165,3 +164,18 @@ fixed before the runs. A group is one member's machine and two others. Power ret
 | 75 | Member 1 has a slow network | 193 | Group 1 loses power |
 | 95 | All lose power | 207 | All lose power |
 | 100 | Member 0 loses power | | |
+
+### Result
+
+**The target is missed:** 8f7dd00 has 92, 80 and 88%. [performance.md](../docs/performance.md#faults-on-machines-of-one-core) has the other
+columns. Its runs with backups (seed 3) had 85% each, and 68% in one whose member also had damaged pages. Those machines had newer
+processors than the ones below, and the draws differ, so **this does not show a gain.**
+
+| Build, with backups and seed 1 | Within 1 s, of the seconds with a majority |
+|---|---|
+| 7ba1767 | 75, 72, 72, 72% |
+| With both fixes and the limit by class, which then rose by one backend a second | 67, 70% |
+
+In the run with 80%, the two starts of all machines cost 7 of the 40 missed seconds. Seven more passed while two restarted members waited for
+the third's full disk, which rule 5 requires. Most of the rest followed a second fault during a rewind, a clone or a first verification, which
+takes 4 to 6 s on a member whose peers fail meanwhile. No run met an unfinished copy without a primary, so only its system test covers that fix.
