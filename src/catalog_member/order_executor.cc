@@ -216,7 +216,7 @@ Status OrderExecutor::follow_primary() {
       spdlog::info("cloning {}", primary.name);
       FTA_TRY(abandon_copy({}));
       FTA_TRY(postgresql_.discard_data());
-      FTA_TRY(postgresql_.clone_data(primary, std::bind_front(&OrderExecutor::run_copy_program, this)));
+      FTA_TRY(run_copy_program(postgresql_.make_clone_command(primary)));
       FTA_TRY(postgresql_.end_change());
       FTA_TRY(take_replication_slot(*connection, postgresql_.get_slot_name()));  // A change of members can drop it.
     }

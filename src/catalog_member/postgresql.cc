@@ -10,7 +10,6 @@
 #include "catalog_member/control_file.h"
 #include "catalog_member/rewind_wal.h"
 #include "catalog_member/server_parameters.h"
-#include "catalog_member/sync_method.h"
 #include "catalog_member/wal_directory.h"
 #include "common/clock.h"
 #include "common/process.h"
@@ -168,17 +167,11 @@ WalPosition Postgresql::read_abandoned_position() const {
       .value_or(WalPosition());
 }
 
-Status Postgresql::sync_copy(const std::string& path, const ProgramRunner& run_program) const {
-  if (should_sync_file_system(path))
-    return run_program({FTA_TRY(find_program("sync")), "--file-system", path, path + "/pg_wal"});
-  return run_program({get_program("initdb"), "--sync-only", path});
-}
-
 Status Postgresql::save_fallback_copy(const ProgramRunner& run_program) const {
   FTA_TRY(remove_fallback_copy());
   const std::string path = directory_.get_path(kIncompleteFallbackDirectory);
   Status status = run_program({FTA_TRY(find_program("cp")), "-a", "--reflink=auto", get_data_path() + "/.", path});
-  if (status) status = sync_copy(path, run_program);
+  if (status) status = run_program({get_program("initdb"), "--sync-only", path});
   if (!status) {
     FTA_TRY(remove_fallback_copy());  // It can have filled the disk.
     return status;
@@ -223,11 +216,15 @@ std::string Postgresql::make_peer_connection_string(const NodeConfig& peer, cons
   return catalog::format_connection_string(parameters);
 }
 
-Status Postgresql::clone_data(const NodeConfig& source, const ProgramRunner& run_program) const {
-  FTA_TRY(run_program({get_program("pg_basebackup"), "--no-password", "--checkpoint=fast", "--no-manifest", "--no-sync",
-                       "--pgdata", get_data_path(), "--dbname",
-                       make_peer_connection_string(source, kUnconfirmingName) + kPrimaryOnly}));
-  return sync_copy(get_data_path(), run_program);
+std::vector<std::string> Postgresql::make_clone_command(const NodeConfig& source) const {
+  return {get_program("pg_basebackup"),
+          "--no-password",
+          "--checkpoint=fast",
+          "--no-manifest",
+          "--pgdata",
+          directory_.get_path(kDataDirectory),
+          "--dbname",
+          make_peer_connection_string(source, kUnconfirmingName) + kPrimaryOnly};
 }
 
 Status Postgresql::rewind_data(const NodeConfig& source, int64_t timeline, const WalPosition& fork,
@@ -240,11 +237,11 @@ Status Postgresql::rewind_data(const NodeConfig& source, int64_t timeline, const
   FTA_TRY(directory_.remove(kSharedWalDirectory));
   FTA_TRY(create_synced_directories(shared_wal_path));
   FTA_TRY(link_segments_before(fork, get_wal_path(), shared_wal_path));
-  FTA_TRY(run_program({get_program("pg_rewind"), "--no-sync", "--target-pgdata", get_data_path(), "--source-server",
+  FTA_TRY(run_program({get_program("pg_rewind"), "--target-pgdata", get_data_path(), "--source-server",
                        make_peer_connection_string(source, kUnconfirmingName) +
                            catalog::format_connection_string({{"options", make_wal_filter_options(fork)}})}));
   FTA_TRY(link_segments_before(fork, shared_wal_path, get_wal_path()));
-  FTA_TRY(sync_copy(get_data_path(), run_program));
+  FTA_TRY(sync_directory(get_wal_path()));
   FTA_TRY(directory_.remove(kSharedWalDirectory));
   // pg_rewind replaces the file, unless it finds nothing to undo.
   return FTA_TRY(read_file(control_path)) == edited ? replace_file(control_path, original) : Status();
@@ -258,7 +255,6 @@ Status Postgresql::write_configuration() const {
   }
   parameters.insert(
       {{"listen_addresses", node_.listen_address}, {"port", std::to_string(node_.port)}, {"cluster_name", "fta"}});
-  parameters.try_emplace("recovery_init_sync_method", should_sync_file_system(get_data_path()) ? "syncfs" : "fsync");
   std::string text;
   for (const auto& [name, value] : parameters) text += format_parameter_line(name, value);
   FTA_TRY(directory_.write(make_data_path("postgresql.conf"), fmt::format("{}include '../{}'\n", text, kRoleFile)));

@@ -79,8 +79,7 @@ class Postgresql {
   bool is_new() const {
     return is_empty() && !directory_.contains(kChangeMarker) && !directory_.contains(kFallbackDirectory);
   }
-  // Precondition: discard_data has succeeded.
-  Status clone_data(const NodeConfig& source, const ProgramRunner& run_program) const;
+  std::vector<std::string> make_clone_command(const NodeConfig& source) const;
   // Precondition: the server has shut down cleanly with its last record on `timeline`, and a change has begun.
   // Its WAL is the source's up to `fork`.
   Status rewind_data(const NodeConfig& source, int64_t timeline, const WalPosition& fork,
@@ -118,7 +117,6 @@ class Postgresql {
   std::string get_program(std::string_view name) const;
   static std::string make_data_path(std::string_view name) { return fmt::format("{}/{}", kDataDirectory, name); }
   std::string make_peer_connection_string(const NodeConfig& peer, const std::string& application_name) const;
-  Status sync_copy(const std::string& path, const ProgramRunner& run_program) const;
   Status write_configuration() const;
   Status set_role_parameters(std::map<std::string, std::string> parameters);
   Result<std::string> execute_sql(const std::string& sql, const catalog::AbandonCheck& should_abandon,
