@@ -1,7 +1,42 @@
 # The final fault campaigns
 
-[promise-checks.md](../docs/promise-checks.md#current-result) has the campaign and the loaded run on e783f23, and the soak on d16526f.
-The only change of the product between the two is one condition in the upload pool.
+[promise-checks.md](../docs/promise-checks.md#current-result) has the campaign and the loaded run on 8f7dd00.
+
+## The runs on 8f7dd00
+
+**The target of 3,000 faults was missed**, with 2,465. Seeds 9021 to 9035 and damage seeds 9309 to 9311 were planned, and not started
+for lack of time. Every run that started has finished and is listed.
+
+- Damage seeds 9302 to 9304 had the allowance until the pass, and 9300 to its end.
+- The loaded run missed the gates, which do not apply: 56 refused puts, and p99 waits of 66 s for archive, 95 s for interactive
+  recalls and 314 s for campaigns. It shared its machine, so these figures are not comparable with those below.
+- By their documented conditions, two new mechanisms had no effect in these runs. The single sync of a member's file system needs
+  ext4, XFS or Btrfs, and the data was in RAM. The slow start allows one backend for each core, and the machine had 32.
+
+## The result on e783f23
+
+The only change of the product between d16526f and e783f23 is one condition in the upload pool.
+
+In 77 runs with 3,882 faults and 796,381 operations, the checks found no lost acknowledged write, wrong bytes, destroyed
+copy or halt, outside the allowance. **One run failed, through an error of the checker.**
+
+| Run | Runs | Faults | Operations | Failing |
+|---|---|---|---|---|
+| `--seeds 8000-8039`; 16 have five members, and 16 drop all [wake-ups](../docs/liveness.md#wake-ups) | 40 | 3,136 | 311,783 | **1** |
+| `--seeds 8100-8107 --faults 'catalog\|cluster\|machine'` | 8 | 389 | 42,536 | 0 |
+| `--seeds 8200-8207 --faults damaged_catalog` | 8 | 257 | 60,839 | 0 |
+| `--damage-seeds 8300-8319` | 20 | 34 | 309,349 | 0 |
+| [`loaded_run.py`](../docs/promise-checks.md#under-the-labs-load) at load 5.5, seed 8000 | 1 | 66 | 71,874 | 0 |
+
+The first four rows are arguments of `campaign.py --duration-s 180`. The table has each seed's first run, with the test build and
+its data in RAM, four at a time on virtual machines of 8 cores (AMD EPYC). The damage seeds ran on a shared machine of 32 cores,
+and the loaded run had a virtual machine of its own. Under the faults, 312 migrations and 330 retirements were seen to finish.
+
+- **Seed 8034** reported `undetected_damage` for a page that the WAL had already restored in the member's memory: the checker's
+  checkpoint met a failover, and wrote nothing. The checker confirms that checkpoint, and with this the seed passes. The
+  [section below](#two-errors-of-the-checker) has the evidence.
+- **Damage under a running primary can be permanent.** 12 of the 20 damage runs had the allowance, and 8 of them to their end:
+  the audit or an alarm still reported the damage after the member's clean pass. Every kept file still had two intact copies.
 
 ## Narrowing the allowance
 
