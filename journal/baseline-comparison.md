@@ -221,3 +221,31 @@ In every pair the CPU time is 40 to 44% lower, there are 12 to 14% fewer mounts,
 archive p99 is 8 s higher. Each recall wait is better in some pairs and worse in others, and its median is inside the baseline's
 range: the interactive p50 is 13.4 s against 15.2, its p99 31.0 against 32.5, and the campaign p99 65.0 against 57.1. The
 scheduling changes aim at the highest sustained load, which traces this short do not measure.
+
+## 8f7dd00 against both
+
+The methods of the last two sections with new seeds: 831 to 833 at load 4, and 841 to 843 at load 5 on another VM. Every replay met the
+gates with no violation, refused put or unfinished operation, and left 1.2 to 1.7 GB of dead bytes. No run was repeated or left out.
+`Withheld` is the CPU-seconds that the host withheld.
+
+| Seed | Commit | Interactive p50 | Interactive p99 | Campaign p99 | Archive p99 | Put p99 | Delete max | Mounts | Makespan | Tape reads, MB | Catalog | Cluster | Paused | Killed | Withheld |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 831 | 0d23ab8 | 10.6 | 27.5 | 52.6 | 21.5 | 0.050 | 0.143 | 810 | 149.5 | 184 | 453.8 | 558.7 | 6.52 | 7.62 | 3 |
+| 831 | 8f7dd00 | 11.4 | 24.7 | 52.4 | 29.1 | 0.011 | 0.086 | 742 | 151.0 | 215 | 228.7 | 326.5 | 0.74 | 0.76 | 1 |
+| 832 | 0d23ab8 | 10.6 | 27.7 | 52.0 | 21.6 | 0.054 | 0.330 | 859 | 164.5 | 180 | 591.3 | 734.4 | 7.68 | 7.32 | 209 |
+| 832 | 8f7dd00 | 11.8 | 24.6 | 57.8 | 29.1 | 0.018 | 0.096 | 757 | 157.9 | 210 | 296.8 | 422.0 | 0.74 | 0.83 | 20 |
+| 833 | 0d23ab8 | 10.5 | 28.4 | 52.0 | 21.7 | 0.034 | 0.174 | 767 | 147.2 | 147 | 544.2 | 670.9 | 6.82 | 7.64 | 22 |
+| 833 | 8f7dd00 | 11.1 | 25.9 | 62.9 | 29.1 | 0.025 | 0.121 | 735 | 146.0 | 169 | 333.3 | 474.6 | 0.74 | 0.78 | 11 |
+| 841 | f3846de | 14.7 | 31.5 | 59.3 | 21.6 | 0.060 | 0.174 | 895 | 126.6 | 169 | 405.5 | 497.0 | | | 22 |
+| 841 | 8f7dd00 | 13.1 | 32.5 | 69.8 | 29.3 | 0.014 | 0.096 | 720 | 123.0 | 203 | 207.0 | 295.1 | | | 6 |
+| 842 | f3846de | 12.7 | 31.4 | 52.9 | 21.1 | 0.032 | 0.202 | 821 | 127.7 | 163 | 378.3 | 466.8 | | | 2 |
+| 842 | 8f7dd00 | 12.5 | 33.3 | 68.6 | 29.2 | 0.012 | 0.095 | 677 | 130.0 | 187 | 206.0 | 292.8 | | | 1 |
+| 843 | f3846de | 13.2 | 31.6 | 60.1 | 21.8 | 0.019 | 0.195 | 850 | 144.3 | 165 | 404.1 | 501.4 | | | 1 |
+| 843 | 8f7dd00 | 12.5 | 29.7 | 60.4 | 29.3 | 0.013 | 0.102 | 723 | 135.8 | 195 | 201.3 | 289.0 | | | 1 |
+
+- The CPU ratios of the pairs are 0.58, 0.57 and 0.71 against 0d23ab8, and 0.59, 0.63 and 0.58 against f3846de. Every role of both
+  versions took more CPU time with seeds 832 and 833. Host contention is the likely cause.
+- In every pair the put p99 and the slowest delete are lower, with 4 to 20% fewer mounts. The archive p99 is 7 to 8 s higher, and 14
+  to 20% more bytes are read from tape. The campaign p99 is 6 to 16 s higher in four pairs.
+- The interactive p99 is 3 s below that of 0d23ab8 in all three pairs. With seeds 811 to 813 it had no consistent direction, so that is
+  weak evidence of a gain.
