@@ -117,7 +117,7 @@ The logs now lay outside the disk that loses power. They showed two defects that
 
 | Defect | Cost | Fix |
 |---|---|---|
-| A crash recovery syncs each of about 1,400 files | 7.3 s on a disk of 50 operations a second; 0.2 to 0.5 s otherwise | One `syncfs`, also after a rewind or clone. Its gain was not timed by itself |
+| A crash recovery syncs each of about 1,400 files | 7.3 s on a disk of 50 operations a second; 0.2 to 0.5 s otherwise | One `syncfs`, also after a rewind or clone. Its gain was not timed by itself, and it was [removed](#rolling-restarts-and-syncfs) |
 | After a power loss, a freshly rewound copy lacks WAL, and reports only after the stall timeout | 11 s without a primary | The supervisor counts PostgreSQL's `waiting for WAL` lines. The first fix reported such a copy as empty before its start; a review found that the others could then skip their comparison |
 
 ### The first calls of a term
@@ -179,3 +179,20 @@ processors than the ones below, and the draws differ, so **this does not show a 
 In the run with 80%, the two starts of all machines cost 7 of the 40 missed seconds. Seven more passed while two restarted members waited for
 the third's full disk, which rule 5 requires. Most of the rest followed a second fault during a rewind, a clone or a first verification, which
 takes 4 to 6 s on a member whose peers fail meanwhile. No run met an unfinished copy without a primary, so only its system test covers that fix.
+
+### Rolling restarts and syncfs
+
+The rolling restart of `bench/catalog_failover.py` then missed its 0.5 s. These are the worst of ten trials of every run, on three 8-core VMs, in each VM's order:
+
+| Build | VM 1 | VM 2 | VM 3 |
+|---|---|---|---|
+| 8f7dd00, with `syncfs` | **0.92, 1.03** | **1.31** | **1.95,** 0.31, **0.50** |
+| 7ba1767, alternating with it | 0.39 | 0.46 | **0.84,** 0.25, 0.37 |
+| 83fa71d, without `syncfs`, 10 minutes later | **0.86** | **1.38, 0.58,** and a full disk | |
+| 7ba1767 after that | | A full disk | |
+
+An unrelated `fdatasync` stalled for 0.2 to 0.6 s in three of four probed runs with `syncfs`, and in none of four of 7ba1767, although never during a `syncfs`.
+So it was removed (`experiments/file-system-sync.patch`). **That did not restore the target.** By then 7ba1767 had such stalls too, and both builds ran so
+slowly on VM 2 that the load filled its disk. The hosts, `syncfs` and the other changes are therefore not separated, and a crash recovery on a slow disk is slow again.
+
+The other scenarios on 8f7dd00 had, at worst: primary killed 0.81 s, paused 1.14, cut off 0.98, killed of five 0.90; standby killed **1.30**, paused 0.11; second restart 0.18.
