@@ -220,6 +220,22 @@ that has written 1 GB. **It lowers the peaks of short mounts, which are all that
 A trim took 0.3 ms at the median and 4 ms at p99. With 50 drives a process (`lab_day.py --load 4 --duration-s 120 --seed 811`, which met its
 gates), it took 1.3 and 16 ms.
 
+7ba1767 and 8f7dd00, which also differ in the catalog and the gateway, then alternated on an idle 32-core AMD EPYC VM without a warm-up:
+`catalog_load.py --parent-directory /dev/shm --duration-s 10 puts`, then `data_path.py --scenarios drives`.
+
+| Three runs | 7ba1767 | 8f7dd00, with window and trim |
+|---|---|---|
+| Writes of 1 GB files, % of 400 MB/s | 98.8, 98.6, 98.4 | 98.1, 98.6, 98.5 |
+| Writes of 10 MB files | 98.3, 98.7, 97.9 | 98.8, 98.2, 98.7 |
+| Reads of 1 GB files | 98.2, 98.3, 98.4 | 98.0, 98.2, 98.4 |
+| Reads of 10 MB files | 97.2, 97.2, 97.5 | 97.4, 97.1, 96.9 |
+| PUTs of 100 bytes a second, as a burst | 17,590, 17,198, 16,366 | 18,557, 16,579, 17,839 |
+| Tape copies a second meanwhile | 14,457, 14,441, 13,317 | 14,541, 14,295, 13,635 |
+| PUT p99; slowest PUT, ms | 113, 118, 135; 639, 493, 533 | 113, 126, 120; 693, 566, 627 |
+
+The rates show no cost, and the ranges overlap in every row. The slowest PUT is 55 to 94 ms higher in each pair, and one read is below the
+target of 97%. These runs have no files of 200 kB.
+
 ### Runs
 
 | Code | Instrument | Minutes | Verdict |
