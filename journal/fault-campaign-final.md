@@ -1,8 +1,29 @@
 # The final fault campaigns
 
-[promise-checks.md](../docs/promise-checks.md#current-result) has the campaign and the loaded run on 8f7dd00.
+[promise-checks.md](../docs/promise-checks.md#current-result) has the campaign and the soak on 83fa71d.
 
 ## The runs on 8f7dd00
+
+In 43 runs with 2,465 faults and 560,203 operations, the checks found no lost acknowledged write, wrong bytes, destroyed
+copy or halt, outside the allowance. **No run failed.**
+
+| Run | Runs | Faults | Operations | Failing |
+|---|---|---|---|---|
+| `--seeds 9000-9020`; 8 have five members, and 8 drop all [wake-ups](../docs/liveness.md#wake-ups) | 21 | 1,820 | 269,156 | 0 |
+| `--seeds 9100-9105 --faults 'catalog\|cluster\|machine'` | 6 | 361 | 66,923 | 0 |
+| `--seeds 9200-9205 --faults damaged_catalog` | 6 | 210 | 56,022 | 0 |
+| `--damage-seeds 9300-9308` | 9 | 16 | 117,004 | 0 |
+| [`loaded_run.py`](../docs/promise-checks.md#under-the-labs-load) at load 5.5, seed 9000 | 1 | 58 | 51,098 | 0 |
+
+The first four rows are arguments of `campaign.py --duration-s 180`. Each seed ran once, with the test build and its data in RAM.
+Up to 15 clusters shared one machine of 32 cores, at first with the test suite, at load averages of up to about 190.
+Under the faults, 181 migrations and 186 retirements were seen to finish.
+
+- **Damage under a running primary can be permanent.** 4 of the 9 damage runs had the allowance, and one of them to its end:
+  the audit or an alarm still reported the damage after the member's clean pass. Every kept file still had two intact copies.
+- **The damage runs do not cover every kind of damage**, which takes 20 seeds. The damage of seed 9303 was not counted as a fault.
+
+The soak passed with seed 9101, on a VM of 4 cores.
 
 **The target of 3,000 faults was missed**, with 2,465. Seeds 9021 to 9035 and damage seeds 9309 to 9311 were planned, and not started
 for lack of time. Every run that started has finished and is listed.
@@ -201,6 +222,7 @@ lead before its pass, which took 2 to 11 s on one core.
 
 ## Separate machines, with power loss
 
-Besides the six clusters in [promise-checks.md](../docs/promise-checks.md#on-separate-machines), which ran e783f23, six ran d16526f without damaged
+Besides the six clusters in [promise-checks.md](../docs/promise-checks.md#on-separate-machines), which ran 8f7dd00, six ran e783f23 with 597 such faults, 121 damaged pages
+and no violation. Six more ran d16526f without damaged
 pages: 618 faults on their own machines, 38,695 operations and no violation. With damaged pages, a status came within 1 s in 66 and 73%
 (three members) and 76 and 78% (five) of the seconds with a quorum.
