@@ -196,3 +196,6 @@ So it was removed (`experiments/file-system-sync.patch`). **That did not restore
 slowly on VM 2 that the load filled its disk. The hosts, `syncfs` and the other changes are therefore not separated, and a crash recovery on a slow disk is slow again.
 
 The other scenarios on 8f7dd00 had, at worst: primary killed 0.81 s, paused 1.14, cut off 0.98, killed of five 0.90; standby killed **1.30**, paused 0.11; second restart 0.18.
+
+On an idle machine of 32 cores, alternating runs of three trials had at worst 0.22, 0.29 and 0.21 s with 7ba1767, and 0.22 and 0.26 s with 83fa71d.
+Its third run exceeded the 55 s allowed for a run, and has no result; the cause was not examined.
