@@ -37,7 +37,8 @@ struct SetDrivesUp {
   std::vector<std::string> names;
   bool selects_all = false;
   bool is_up = false;
-  FTA_FIELDS(SetDrivesUp, names, selects_all, is_up)
+  RequestIdentity identity;
+  FTA_FIELDS(SetDrivesUp, names, selects_all, is_up, identity)
 };
 
 // The first that applies. A `lost` tape is missing or shorter than its record.
@@ -87,14 +88,16 @@ struct SetTapesDisabled {
   FTA_OPERATION(set_tapes_disabled, single, ItemCount)
   std::vector<std::string> names;
   bool is_disabled = false;
-  FTA_FIELDS(SetTapesDisabled, names, is_disabled)
+  RequestIdentity identity;
+  FTA_FIELDS(SetTapesDisabled, names, is_disabled, identity)
 };
 
 // Rewrites the live files to other tapes, after which the tapes become scratch. item_count excludes scratch tapes.
 struct RepackTapes {
   FTA_OPERATION(repack_tapes, single, ItemCount)
   std::vector<std::string> names;
-  FTA_FIELDS(RepackTapes, names)
+  RequestIdentity identity;
+  FTA_FIELDS(RepackTapes, names, identity)
 };
 
 struct QueueRow {
@@ -142,14 +145,16 @@ struct SetNodesDraining {
   FTA_OPERATION(set_nodes_draining, single, ItemCount)
   std::vector<std::string> names;
   bool is_draining = false;
-  FTA_FIELDS(SetNodesDraining, names, is_draining)
+  RequestIdentity identity;
+  FTA_FIELDS(SetNodesDraining, names, is_draining, identity)
 };
 
 // Refuses a node that is alive. See NodeInfo::is_removed.
 struct RemoveNodes {
   FTA_OPERATION(remove_nodes, single, ItemCount)
   std::vector<std::string> names;
-  FTA_FIELDS(RemoveNodes, names)
+  RequestIdentity identity;
+  FTA_FIELDS(RemoveNodes, names, identity)
 };
 
 struct StorageClassRow {
@@ -169,7 +174,8 @@ struct DefineStorageClass {
   FTA_OPERATION(define_storage_class, single, Empty)
   std::string name;
   std::vector<std::string> pools;
-  FTA_FIELDS(DefineStorageClass, name, pools)
+  RequestIdentity identity;
+  FTA_FIELDS(DefineStorageClass, name, pools, identity)
 };
 
 // Applies to files that are written below `path` afterwards. Errors: not_a_directory.
@@ -177,7 +183,8 @@ struct SetDirectoryClass {
   FTA_OPERATION(set_directory_class, single, Empty)
   std::string path;
   std::string storage_class;  // Empty: inherit.
-  FTA_FIELDS(SetDirectoryClass, path, storage_class)
+  RequestIdentity identity;
+  FTA_FIELDS(SetDirectoryClass, path, storage_class, identity)
 };
 
 // Nothing in or below a protected directory is deleted, replaced or moved. Errors: not_a_directory.
@@ -185,7 +192,8 @@ struct SetDirectoryProtected {
   FTA_OPERATION(set_directory_protected, single, Empty)
   std::string path;
   bool is_protected = false;
-  FTA_FIELDS(SetDirectoryProtected, path, is_protected)
+  RequestIdentity identity;
+  FTA_FIELDS(SetDirectoryProtected, path, is_protected, identity)
 };
 
 struct ListProtectedDirectories {

@@ -10,14 +10,16 @@ namespace fta::catalog {
 struct RetireTapes {
   FTA_OPERATION(retire_tapes, single, ItemCount)
   std::vector<std::string> names;
-  FTA_FIELDS(RetireTapes, names)
+  RequestIdentity identity;
+  FTA_FIELDS(RetireTapes, names, identity)
 };
 
 // For tapes that are empty and erased.
 struct RemoveTapes {
   FTA_OPERATION(remove_tapes, single, ItemCount)
   std::vector<std::string> names;
-  FTA_FIELDS(RemoveTapes, names)
+  RequestIdentity identity;
+  FTA_FIELDS(RemoveTapes, names, identity)
 };
 
 struct PoolRow {
@@ -38,7 +40,8 @@ struct ListPools {
 struct CreatePool {
   FTA_OPERATION(create_pool, single, Empty)
   std::string name;
-  FTA_FIELDS(CreatePool, name)
+  RequestIdentity identity;
+  FTA_FIELDS(CreatePool, name, identity)
 };
 
 // For a pool with no tape and no job. Also removes the classes that name it, which no directory may have.
@@ -67,7 +70,8 @@ struct ListLibraries {
 struct RemoveLibraries {
   FTA_OPERATION(remove_libraries, single, ItemCount)
   std::vector<std::string> names;
-  FTA_FIELDS(RemoveLibraries, names)
+  RequestIdentity identity;
+  FTA_FIELDS(RemoveLibraries, names, identity)
 };
 
 struct DeletedCopy {

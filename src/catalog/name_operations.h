@@ -25,7 +25,8 @@ struct RepairedName {
 // It destroys no file. It rebuilds the indexes of the names, and every request for a name waits meanwhile.
 struct RepairNames {
   FTA_OPERATION(repair_names, bulk, std::vector<RepairedName>)
-  FTA_FIELDS(RepairNames)
+  RequestIdentity identity;
+  FTA_FIELDS(RepairNames, identity)
 };
 
 }  // namespace fta::catalog

@@ -10,7 +10,7 @@
 namespace fta::catalog {
 
 // The identity of a mutation (R2). A repeat returns the first outcome, success or error, and changes nothing. The same
-// key on a different request is invalid_argument.
+// key on a different request is invalid_argument in this file's operations, and a separate mutation in the others.
 struct RequestIdentity {
   std::string user;
   std::string key;             // The client's Idempotency-Key, or a random id.
@@ -94,12 +94,13 @@ struct UploadOutcome {
   FileId file_id;          // Of the upload that committed first. Any other upload with the identity has been aborted.
   int64_t size = 0;
   uint32_t adler32 = 0;
-  FTA_FIELDS(UploadOutcome, is_stored, file_id, size, adler32)
+  std::optional<uint32_t> crc32c;  // Absent if the outcome was stored without it.
+  FTA_FIELDS(UploadOutcome, is_stored, file_id, size, adler32, crc32c)
 };
 
 // Checks that a commit could succeed now, and registers the upload unless `replicas` is empty. Ids come from the
 // IdGenerator of `incarnation`. Errors: already_exists (unless may_replace), is_a_directory, not_a_directory,
-// protected_directory.
+// protected_directory; `fenced` if the node of a replica is draining.
 struct BeginUpload {
   FTA_OPERATION(begin_upload, batched, UploadOutcome)
   RequestIdentity identity;
@@ -108,7 +109,8 @@ struct BeginUpload {
   bool may_replace = false;
   FileId file_id;
   std::vector<ReplicaLocation> replicas;
-  FTA_FIELDS(BeginUpload, identity, incarnation, path, may_replace, file_id, replicas)
+  std::string conditions;  // Opaque: the client's further requirements, which a repeat must have too.
+  FTA_FIELDS(BeginUpload, identity, incarnation, path, may_replace, file_id, replicas, conditions)
 };
 
 struct PlacedUpload {
@@ -150,7 +152,8 @@ struct CommitUpload {
   uint32_t adler32 = 0;
   uint32_t crc32c = 0;
   std::string collocation_hint;  // Names the dataset. Empty: the parent directory.
-  FTA_FIELDS(CommitUpload, identity, path, may_replace, file_id, size, adler32, crc32c, collocation_hint)
+  std::string conditions;        // As in BeginUpload.
+  FTA_FIELDS(CommitUpload, identity, path, may_replace, file_id, size, adler32, crc32c, collocation_hint, conditions)
 };
 
 // If the upload has not committed, prevents its commit and orders its replicas unlinked. Otherwise does nothing.
@@ -181,7 +184,8 @@ struct MoveEntry {
   std::string source;
   std::string destination;
   bool may_replace = false;
-  FTA_FIELDS(MoveEntry, identity, source, destination, may_replace)
+  std::string conditions;  // As in BeginUpload.
+  FTA_FIELDS(MoveEntry, identity, source, destination, may_replace, conditions)
 };
 
 // Errors: not_found, directory_not_empty (unless is_recursive), protected_directory, invalid_argument (the root).
@@ -197,7 +201,15 @@ struct DeleteFilesOutcome {
   int64_t deleted_count = 0;
   std::vector<int64_t> not_found_indexes;  // Into `paths`, ascending. Includes directories.
   std::vector<int64_t> protected_indexes;  // Likewise: the files that stay because their directory is protected.
-  FTA_FIELDS(DeleteFilesOutcome, deleted_count, not_found_indexes, protected_indexes)
+  std::vector<int64_t> ambiguous_indexes;  // Likewise: the paths that were skipped because of their AlternativePath.
+  FTA_FIELDS(DeleteFilesOutcome, deleted_count, not_found_indexes, protected_indexes, ambiguous_indexes)
+};
+
+// Another file that the client's spelling of paths[path_index] can mean. If it exists, neither is deleted.
+struct AlternativePath {
+  size_t path_index = 0;
+  std::string path;
+  FTA_FIELDS(AlternativePath, path_index, path)
 };
 
 // Atomic. A repeated path counts once.
@@ -205,7 +217,8 @@ struct DeleteFiles {
   FTA_OPERATION(delete_files, bulk, DeleteFilesOutcome)
   RequestIdentity identity;
   std::vector<std::string> paths;
-  FTA_FIELDS(DeleteFiles, identity, paths)
+  std::vector<AlternativePath> alternatives;
+  FTA_FIELDS(DeleteFiles, identity, paths, alternatives)
 };
 
 }  // namespace fta::catalog

@@ -70,7 +70,7 @@ struct NodeInfo {
   bool is_alive = false;     // Its lease has not been expired.
   bool is_ready = false;     // A buffer node has reconciled its inventory (R8).
   bool is_draining = false;  // Takes no new replicas, and evicts all that it can.
-  bool is_drained = false;   // It is draining, and has no replica left.
+  bool is_drained = false;   // It is draining, and has no replica or open upload left.
   bool is_removed = false;   // Its process is fenced, and its replicas and drives are dropped. A new start ends this.
   BufferReport buffer;
   FTA_FIELDS(NodeInfo, node_id, name, role, url, failure_domain, incarnation, is_alive, is_ready, is_draining,

@@ -1,7 +1,8 @@
 // The shape of a catalog operation.
 //
 // An operation is a struct whose fields are the JSON argument of the SQL function fta.NAME(jsonb), and whose Response
-// is that function's result. Each call is atomic, and is safe to repeat (R2).
+// is that function's result. Each call is atomic, and is safe to repeat (R2), even if an abandoned attempt runs
+// after later calls: it has a stored outcome (functions/stored_outcomes.sql), or checks its facts again.
 // Times that end in _at_s are Unix seconds on the catalog's clock.
 #pragma once
 

@@ -21,7 +21,8 @@ struct RemoveRevocation {
   FTA_OPERATION(remove_revocation, single, ItemCount)
   auth::RevocationKind kind = auth::RevocationKind::token;
   std::string name;
-  FTA_FIELDS(RemoveRevocation, kind, name)
+  RequestIdentity identity;
+  FTA_FIELDS(RemoveRevocation, kind, name, identity)
 };
 
 struct ListRevocations {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/operation.h"
+#include "catalog/namespace_operations.h"
 
 namespace fta::catalog {
 
@@ -28,7 +28,8 @@ struct StageFiles {
   std::vector<StageTarget> files;
   int64_t request_file_count = 0;  // Of the whole request. A shared job is charged to the user of the smaller request.
   bool restarts_finished = false;  // Submits again the files of this request that are neither waiting nor pinned.
-  FTA_FIELDS(StageFiles, request_id, user, files, request_file_count, restarts_finished)
+  RequestIdentity identity;
+  FTA_FIELDS(StageFiles, request_id, user, files, request_file_count, restarts_finished, identity)
 };
 
 BOOST_DEFINE_ENUM_CLASS(StageState, submitted, completed, failed, cancelled)
@@ -86,7 +87,8 @@ struct CancelStageFiles {
   std::string request_id;
   std::string user;
   std::vector<std::string> paths;
-  FTA_FIELDS(CancelStageFiles, request_id, user, paths)
+  RequestIdentity identity;
+  FTA_FIELDS(CancelStageFiles, request_id, user, paths, identity)
 };
 
 // Cancels and removes up to `limit` files. The request is gone once item_count < limit. Errors: not_found.
@@ -95,7 +97,8 @@ struct DeleteStageRequest {
   std::string request_id;
   std::string user;
   int limit = 10'000;
-  FTA_FIELDS(DeleteStageRequest, request_id, user, limit)
+  RequestIdentity identity;
+  FTA_FIELDS(DeleteStageRequest, request_id, user, limit, identity)
 };
 
 // Like CancelStageFiles, but ignores unknown paths. For an id that was never issued, drops all the pins of `user` on
@@ -106,7 +109,8 @@ struct ReleaseFiles {
   std::string request_id;
   std::string user;
   std::vector<std::string> paths;
-  FTA_FIELDS(ReleaseFiles, request_id, user, paths)
+  RequestIdentity identity;
+  FTA_FIELDS(ReleaseFiles, request_id, user, paths, identity)
 };
 
 }  // namespace fta::catalog

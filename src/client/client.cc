@@ -43,8 +43,13 @@ struct StageReport {
   FTA_FIELDS(StageReport, files)
 };
 
-// The server percent-decodes the paths in the JSON of /api/v1, and echoes them as received.
-std::string escape_path(const std::string& path) { return boost::replace_all_copy(path, "%", "%25"); }
+// The server percent-decodes the paths in the JSON of /api/v1, and echoes them as received. With its first slash
+// encoded too, a path has no literal reading.
+std::string escape_path(const std::string& path) {
+  if (path.find('%') == std::string::npos) return path;
+  return boost::replace_first_copy(boost::replace_all_copy(path, "%", "%25"), "/", "%2F");
+}
+
 std::string unescape_path(const std::string& path) { return http::decode_percent(path).value_or(path); }
 
 json::value make_path_list(std::span<const std::string> paths) {
@@ -206,12 +211,8 @@ Result<std::vector<catalog::StageFile>> Client::poll_stage_request(const std::st
 
 Status Client::delete_stage_request(const std::string& request_id, const CallOptions& options) {
   const http::ClientRequest request{"DELETE", "/api/v1/stage/" + http::encode_component(request_id)};
-  return transport_->retry_request(request, CallKind::long_mutation, options, [&](Attempt& attempt) -> Status {
-    const http::Response response = FTA_TRY(transport_->get_http_client().send(attempt.request));
-    // An earlier attempt, whose answer was lost, can have removed the request.
-    if (response.is_success() || (response.status == 404 && attempt.index > 0)) return {};
-    return tl::unexpected(http::parse_problem_response(response));
-  });
+  FTA_TRY(transport_->send(request, CallKind::long_mutation, options));
+  return {};
 }
 
 Result<ReleaseOutcome> Client::try_release_files(const std::string& request_id, std::span<const std::string> paths,

@@ -4,15 +4,32 @@
 
 #include "common/api.h"
 #include "common/fault_point.h"
+#include "common/path.h"
 #include "gateway/path_lists.h"
 #include "gateway/stage_requests.h"
 
 namespace fta::gateway {
 namespace {
 
+// A path in JSON is percent-decoded if it can be, but not every client encodes. Returns the literal readings that
+// differ.
+std::vector<catalog::AlternativePath> list_literal_paths(const Call& call, const PathList& list) {
+  std::vector<catalog::AlternativePath> alternatives;
+  for (size_t index = 0; index < list.paths.size(); ++index) {
+    const std::string& text = list.texts[list.text_indexes[index]];
+    if (text.find('%') == std::string::npos) continue;
+    auto literal = normalize_path(text);
+    if (literal && *literal != list.paths[index] && call.principal.has_permission(auth::Permission::stat, *literal)) {
+      alternatives.push_back({index, std::move(*literal)});
+    }
+  }
+  return alternatives;
+}
+
 Status delete_files(const Call& call) {
   PathList list = FTA_TRY(read_path_list(call, auth::Permission::modify, UnknownMembers::reject));
-  const catalog::DeleteFiles operation{FTA_TRY(call.get_identity()), std::move(list.paths)};
+  auto alternatives = list_literal_paths(call, list);
+  const catalog::DeleteFiles operation{FTA_TRY(call.get_identity()), std::move(list.paths), std::move(alternatives)};
   FTA_FAULT_POINT("delete.before_bulk_commit");
   const catalog::DeleteFilesOutcome outcome = FTA_TRY(call.gateway.get_catalog().call(operation));
   FTA_FAULT_POINT("delete.after_bulk_commit");
@@ -22,6 +39,13 @@ Status delete_files(const Call& call) {
     list.errors[list.text_indexes.at(index)] = {
         ErrorCode::protected_directory,
         fmt::format("{} is in a directory that an operator has protected", operation.paths.at(index))};
+  }
+  for (const int64_t index : outcome.ambiguous_indexes) {
+    list.errors[list.text_indexes.at(index)] = {
+        ErrorCode::invalid_argument,
+        fmt::format("the path is ambiguous: a file has this literal name, and it also encodes {}; write the leading "
+                    "slash as %2F, and each literal % as %25",
+                    operation.paths.at(index))};
   }
   json::object response{{"deleted_count", outcome.deleted_count}};
   response["not_found"] = std::move(not_found);

@@ -11,7 +11,9 @@ struct Call {
   const auth::Principal& principal;
   std::string path;  // Canonical.
 
+  // For a field with one value; see check_single_values. The lines of a list need get_header_list.
   std::string_view get_header(std::string_view name) const { return exchange.get_request().headers.get(name); }
+  std::string get_header_list(std::string_view name) const { return exchange.get_request().headers.join_values(name); }
 
   // Returns the identity of this mutation (R2), from Idempotency-Key if the request has one.
   Result<catalog::RequestIdentity> get_identity() const;

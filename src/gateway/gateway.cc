@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "common/path.h"
 #include "gateway/bulk_api.h"
@@ -61,11 +62,27 @@ Status check_conditions_are_supported(const http::Request& request, bool is_muta
   return request.method == "PUT" ? Status() : refuse("If-None-Match");
 }
 
+// A proxy or the client may mean another line of a repeated field than the first, so the lines must agree.
+Status check_single_values(const http::Headers& headers) {
+  for (const char* name : {"Content-Range", "Credential", "Depth", "Destination", "Idempotency-Key", "If-Range",
+                           "Overwrite", "Range", "RequireChecksumVerification", "Source"}) {
+    const auto first_value = headers.find(name);
+    if (!first_value) continue;
+    for (const auto& [line_name, value] : headers) {
+      if (value != *first_value && boost::iequals(line_name, name)) {
+        return make_error(ErrorCode::invalid_argument, "the request has {} lines with different values", name);
+      }
+    }
+  }
+  return {};
+}
+
 Status handle_request(Gateway& gateway, http::Exchange& exchange) {
   const http::Request& request = exchange.get_request();
   const auto principal = FTA_TRY(authenticate_request(gateway, exchange));
   const catalog::UserScope user_scope(principal->subject);
   const Call call{gateway, exchange, *principal, FTA_TRY(normalize_path(request.path))};
+  FTA_TRY(check_single_values(request.headers));
   const auto handler = std::ranges::find(kMethodHandlers, request.method, &MethodHandler::method);
   const bool is_mutation = handler != kMethodHandlers.end() && handler->is_mutation;
   if (is_within_directory(call.path, kApiPrefix) && (!is_mutation || request.method == "DELETE")) {

@@ -44,11 +44,11 @@ http::Headers make_entity_headers(const catalog::Entry& entry) {
 // Evaluates If-Match and If-None-Match. Returns true if the answer is 304.
 Result<bool> check_preconditions(const Call& call, const catalog::Entry& entry) {
   const std::string etag = http::format_etag(entry.file_id);
-  const std::string_view if_match = call.get_header("If-Match");
+  const std::string if_match = call.get_header_list("If-Match");
   if (!if_match.empty() && !matches_etag(if_match, etag, /*accepts_weak=*/false)) {
     return make_error(ErrorCode::precondition_failed, "the ETag of {} is {}, which If-Match lacks", call.path, etag);
   }
-  return matches_etag(call.get_header("If-None-Match"), etag, /*accepts_weak=*/true);
+  return matches_etag(call.get_header_list("If-None-Match"), etag, /*accepts_weak=*/true);
 }
 
 // Returns the signed URL of `entry` on another node, unless this node should send the `byte_count` bytes itself.
@@ -56,7 +56,7 @@ std::optional<std::string> choose_redirect(const Call& call, const catalog::Entr
   const node::NodeContext& context = call.gateway.context;
   const bool may_redirect = byte_count >= call.gateway.get_settings().redirect_threshold_bytes &&
                             !call.exchange.get_request().query.contains(kSignatureParameter) &&
-                            call.get_header("Prefer").find("no-redirect") == std::string_view::npos;
+                            call.get_header_list("Prefer").find("no-redirect") == std::string_view::npos;
   const NodeId node_id = call.gateway.buffer.route_read(entry, byte_count, may_redirect);
   if (node_id == context.membership.get_node_id()) return std::nullopt;
   const Result<std::string> node_url = context.membership.look_up_url(node_id);
@@ -177,7 +177,8 @@ Status require_disk_copy(const Call& call, const catalog::Entry& entry) {
       .user = call.principal.subject,
       .files = {{.path = call.path, .pin_lifetime_s = call.gateway.get_settings().read_pin_lifetime_s}},
       .request_file_count = 1,
-      .restarts_finished = true}));
+      .restarts_finished = true,
+      .identity = {call.principal.subject, generate_random_id()}}));
   return make_error(code, "{} is not on disk; its recall is queued", call.path);
 }
 

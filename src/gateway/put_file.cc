@@ -14,6 +14,10 @@ namespace {
 
 constexpr int64_t kTransferBytes = 256 << 10;
 
+tl::unexpected<Error> make_other_content_error() {
+  return make_error(ErrorCode::digest_mismatch, "the first request with this Idempotency-Key stored other content");
+}
+
 // One attempt to store a file. `commit_` collects the commit's arguments as they become known.
 class FileStorer {
  public:
@@ -25,23 +29,25 @@ class FileStorer {
         .path = call.path,
         .may_replace = !request.is_exclusive && call.principal.has_permission(auth::Permission::modify, call.path),
         .adler32 = kInitialAdler32,
-        .collocation_hint = parse_collocation_hint(metadata.empty() ? call.get_header("TransferMetadata") : metadata)};
+        .collocation_hint = parse_collocation_hint(metadata.empty() ? call.get_header("TransferMetadata") : metadata),
+        .conditions = (request.is_exclusive ? "exclusive" : "") + request.source_digest};
   }
 
   Result<catalog::UploadOutcome> store_file() {
     if (request_.size == 0) return commit_empty_file();
     FTA_TRY(check_size(request_.size.value_or(0)));
-    auto upload = gateway_.buffer.open_upload(request_.size);
-    if (!upload) {
-      if (upload.error().code == ErrorCode::unavailable) return tl::unexpected(upload.error());
-      // A repeat gets its first outcome, and a conflict its own error, whatever the state of the buffer.
-      const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(make_begin_operation()));
-      if (outcome.is_stored) return verify_repeat(outcome);
-      return tl::unexpected(upload.error());
+    constexpr int kMaxPlacementCount = 3;
+    for (int placement_count = 1;; ++placement_count) {
+      auto outcome = place_and_store();
+      // The catalog refuses a node that has begun to drain since this node's list was updated.
+      const bool is_placement_stale = !outcome && outcome.error().code == ErrorCode::fenced && !has_read_source_;
+      if (!is_placement_stale || placement_count == kMaxPlacementCount) return outcome;
+      FTA_TRY(gateway_.context.membership.refresh_nodes(gateway_.get_settings().catalog_wait_s));
     }
-    const FileId file_id = (*upload)->get_file_id();
-    return abort_unless_committed(file_id, register_and_store(std::move(*upload)));
   }
+
+  // Returns the first outcome of a repeat or the error of a conflict, and registers nothing.
+  Result<catalog::UploadOutcome> look_up_outcome() const { return gateway_.get_catalog().call(make_begin_operation()); }
 
   // The commit detects a repeat or a conflict, as it does for one that arises during any upload.
   Result<catalog::UploadOutcome> store_pooled_file(std::unique_ptr<buffer::Upload> upload) {
@@ -51,6 +57,19 @@ class FileStorer {
   }
 
  private:
+  Result<catalog::UploadOutcome> place_and_store() {
+    auto upload = gateway_.buffer.open_upload(request_.size);
+    if (!upload) {
+      if (upload.error().code == ErrorCode::unavailable) return tl::unexpected(upload.error());
+      // A repeat gets its first outcome, and a conflict its own error, whatever the state of the buffer.
+      const catalog::UploadOutcome outcome = FTA_TRY(look_up_outcome());
+      if (outcome.is_stored) return verify_repeat(outcome);
+      return tl::unexpected(upload.error());
+    }
+    const FileId file_id = (*upload)->get_file_id();
+    return abort_unless_committed(file_id, register_and_store(std::move(*upload)));
+  }
+
   Result<catalog::UploadOutcome> abort_unless_committed(FileId file_id, Result<catalog::UploadOutcome> outcome) {
     if (may_be_registered_ && !(outcome && outcome->file_id == file_id)) {
       // Safe after a commit of unknown outcome too: the catalog ignores the abort of a committed upload.
@@ -65,7 +84,11 @@ class FileStorer {
   }
 
   catalog::BeginUpload make_begin_operation() const {
-    return {commit_.identity, gateway_.context.membership.get_incarnation(), commit_.path, commit_.may_replace};
+    return {.identity = commit_.identity,
+            .incarnation = gateway_.context.membership.get_incarnation(),
+            .path = commit_.path,
+            .may_replace = commit_.may_replace,
+            .conditions = commit_.conditions};
   }
 
   Status check_size(int64_t size) const {
@@ -101,26 +124,32 @@ class FileStorer {
     return commit_file();
   }
 
-  // A repeat stores nothing, but its success must not confirm a checksum that the first request's file lacks.
+  // A repeat stores nothing, but its success confirms its content, which must therefore be the first request's.
   Result<catalog::UploadOutcome> verify_repeat(const catalog::UploadOutcome& first) {
-    if (request_.claims.needs_content()) {
-      FTA_TRY(copy_source([&](std::string_view data) {
-        commit_.adler32 = compute_adler32(data, commit_.adler32);
-        return Status();
-      }));
-      FTA_TRY(check_same_content(first));
-    }
-    FTA_TRY(verifier_.verify_content(first.adler32, FTA_TRY(request_.parse_trailers())));
+    if (request_.size.value_or(first.size) != first.size) return make_other_content_error();
+    commit_.size = FTA_TRY(copy_source([&](std::string_view data) {
+      commit_.adler32 = compute_adler32(data, commit_.adler32);
+      return Status();
+    }));
+    FTA_TRY(verify_claims());
+    FTA_TRY(check_same_content(first));
     return first;
   }
 
+  Status verify_claims() {
+    commit_.crc32c = verifier_.get_crc32c();
+    return verifier_.verify_content(commit_.adler32, FTA_TRY(request_.parse_trailers()));
+  }
+
   Status check_same_content(const catalog::UploadOutcome& outcome) const {
-    if (request_.claims.empty() || outcome.adler32 == commit_.adler32) return {};
-    return make_error(ErrorCode::digest_mismatch, "the first request with this Idempotency-Key stored other content");
+    const bool is_same = outcome.size == commit_.size && outcome.adler32 == commit_.adler32 &&
+                         outcome.crc32c.value_or(commit_.crc32c) == commit_.crc32c;
+    return is_same ? Status() : make_other_content_error();
   }
 
   // Passes the source to verifier_ and `sink`, and returns its size.
   Result<int64_t> copy_source(const std::function<Status(std::string_view)>& sink) {
+    has_read_source_ = true;
     const size_t buffer_size = std::min(request_.size.value_or(kTransferBytes), kTransferBytes);
     const auto buffer = std::make_unique_for_overwrite<char[]>(buffer_size);
     for (int64_t size = 0;;) {
@@ -139,9 +168,9 @@ class FileStorer {
   }
 
   Result<catalog::UploadOutcome> commit_file() {
-    FTA_TRY(verifier_.verify_content(commit_.adler32, FTA_TRY(request_.parse_trailers())));
-    commit_.crc32c = verifier_.get_crc32c();
+    FTA_TRY(verify_claims());
     FTA_FAULT_POINT("write.before_commit");
+    FTA_TRY(request_.check_cancellation());
     const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(commit_));
     FTA_FAULT_POINT("write.after_commit");
     FTA_TRY(check_same_content(outcome));
@@ -158,6 +187,7 @@ class FileStorer {
   http::DigestVerifier verifier_;
   catalog::CommitUpload commit_;
   bool may_be_registered_ = false;
+  bool has_read_source_ = false;
 };
 
 // Stores a small file with an upload of the pool, if that has one. A node's restart or expiry fences the pool's
@@ -186,7 +216,7 @@ Result<catalog::UploadOutcome> store_small_file(const Call& call, StoreRequest r
 
 // Every byte of an upload passes through its gateway, so a slow one refuses a client that says it has another.
 Status check_gateway_speed(const Call& call) {
-  if (call.get_header("Prefer").find("fast-gateway") == std::string_view::npos) return {};
+  if (call.get_header_list("Prefer").find("fast-gateway") == std::string_view::npos) return {};
   const catalog::Membership& membership = call.gateway.context.membership;
   const auto list = membership.get_nodes();
   const catalog::NodeInfo* node = find_node(*list, membership.get_node_id());
@@ -199,7 +229,7 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
   if (!call.get_header("Content-Range").empty()) {
     return make_error(ErrorCode::invalid_argument, "PUT does not support Content-Range: a file is written whole");
   }
-  const std::string_view if_none_match = call.get_header("If-None-Match");
+  const std::string if_none_match = call.get_header_list("If-None-Match");
   if (!if_none_match.empty() && if_none_match != "*") {
     return make_error(ErrorCode::invalid_argument, "If-None-Match on PUT must be *");
   }
@@ -240,6 +270,15 @@ Result<catalog::UploadOutcome> store_file(const Call& call, const StoreRequest& 
   if (outcome.error().code == ErrorCode::buffer_full) call.gateway.metrics.refused_uploads.Increment();
   if (outcome.error().code == ErrorCode::already_exists) return make_overwrite_error(call.path, request.is_exclusive);
   return outcome;
+}
+
+Result<bool> is_already_stored(const Call& call, const StoreRequest& request) {
+  const catalog::RequestIdentity identity = FTA_TRY(call.get_identity());
+  if (!identity.is_client_key) return false;
+  const auto outcome = FileStorer(call, request, identity).look_up_outcome();
+  if (outcome) return outcome->is_stored;
+  if (outcome.error().code == ErrorCode::already_exists) return make_overwrite_error(call.path, request.is_exclusive);
+  return tl::unexpected(outcome.error());
 }
 
 int get_upload_status(const Error& error) {

@@ -16,10 +16,17 @@ struct StoreRequest {
   // Nothing is stored unless the bytes match both. `parse_trailers` is called after the end of the file.
   http::IntegrityClaims claims;
   std::function<Result<http::IntegrityClaims>()> parse_trailers;
+  std::string source_digest;  // Identifies the source of a pull, which a repeat must have too.
+  // Called just before the commit.
+  std::function<Status()> check_cancellation = [] { return Status(); };
 };
 
 // Durably stores a file at call.path. Precondition: the caller has the permission `create` there.
 Result<catalog::UploadOutcome> store_file(const Call& call, const StoreRequest& request);
+
+// True if an earlier request with the call's Idempotency-Key has stored its file. Returns that request's error, or the
+// conflict that store_file would return now. Does not read the source.
+Result<bool> is_already_stored(const Call& call, const StoreRequest& request);
 
 // Returns the status that reports `error` to an uploader. It is never 429, 500, 502 or 503: gfal-copy exits 0 on those.
 int get_upload_status(const Error& error);

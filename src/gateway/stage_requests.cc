@@ -116,10 +116,13 @@ Result<std::vector<catalog::StageTarget>> read_stage_targets(const Call& call) {
   return targets;
 }
 
+// Each step has its own identity, so a repeat gets the outcomes of the finished steps and continues with the next.
 Status remove_request(catalog::Catalog& catalog, const catalog::DeleteStageRequest& operation) {
-  while (FTA_TRY(catalog.call(operation)).item_count >= operation.limit) {
+  for (int step_index = 0;; ++step_index) {
+    catalog::DeleteStageRequest step = operation;
+    step.identity.key += fmt::format("\n{}", step_index);
+    if (FTA_TRY(catalog.call(step)).item_count < step.limit) return {};
   }
-  return {};
 }
 
 // Lets a client that evicts a file and then looks it up see the result. A reader or another user's pin can delay the
@@ -148,15 +151,18 @@ Status create_stage_request(const Call& call) {
   const std::vector<catalog::StageTarget> targets = FTA_TRY(read_stage_targets(call));
   catalog::Catalog& catalog = call.gateway.get_catalog();
   Status status = process_in_parts(targets.size(), [&](size_t begin, size_t end) -> Status {
-    FTA_TRY(catalog.call(catalog::StageFiles{
-        request_id, identity.user, {targets.begin() + begin, targets.begin() + end}, std::ssize(targets)}));
+    FTA_TRY(catalog.call(catalog::StageFiles{.request_id = request_id,
+                                             .user = identity.user,
+                                             .files = {targets.begin() + begin, targets.begin() + end},
+                                             .request_file_count = std::ssize(targets),
+                                             .identity = identity}));
     return {};
   });
   if (!status) {
     // Without a key of the client's, no retry can complete this request, and no one can release its pins.
     if (!identity.is_client_key) {
-      call.gateway.cleanups.add_task([&catalog, request_id]() -> Status {
-        Status removal = remove_request(catalog, {request_id});
+      call.gateway.cleanups.add_task([&catalog, request_id, identity]() -> Status {
+        Status removal = remove_request(catalog, {.request_id = request_id, .identity = identity});
         return !removal && removal.error().code == ErrorCode::not_found ? Status() : removal;
       });
     }
@@ -197,6 +203,7 @@ Status poll_stage_request(const Call& call, const std::string& request_id) {
 
 Status cancel_stage_files(const Call& call, const std::string& request_id) {
   catalog::CancelStageFiles operation{request_id, FTA_TRY(get_request_owner(call))};
+  operation.identity = FTA_TRY(call.get_identity());
   // The caller owns the request, so it may name any member, also one that has failed.
   const PathList list = FTA_TRY(read_path_list(call, auth::Permission::stage));
   for (const std::string& text : list.texts) operation.paths.push_back(get_member_key(text));
@@ -205,7 +212,9 @@ Status cancel_stage_files(const Call& call, const std::string& request_id) {
 }
 
 Status delete_stage_request(const Call& call, const std::string& request_id) {
-  FTA_TRY(remove_request(call.gateway.get_catalog(), {request_id, FTA_TRY(get_request_owner(call))}));
+  catalog::DeleteStageRequest operation{request_id, FTA_TRY(get_request_owner(call))};
+  operation.identity = FTA_TRY(call.get_identity());
+  FTA_TRY(remove_request(call.gateway.get_catalog(), operation));
   return call.exchange.respond_json(catalog::Empty{});
 }
 
@@ -213,9 +222,11 @@ Status release_files(const Call& call, const std::string& request_id) {
   FTA_TRY(require_stage_scope(call));
   const PathList list = FTA_TRY(read_path_list(call, auth::Permission::stage));
   const std::vector<std::string>& paths = list.paths;
+  const catalog::RequestIdentity identity = FTA_TRY(call.get_identity());
   std::atomic<int64_t> evicting_count = 0;
   FTA_TRY(process_in_parts(paths.size(), [&](size_t begin, size_t end) -> Status {
-    const catalog::ReleaseFiles part{request_id, call.principal.subject, {paths.begin() + begin, paths.begin() + end}};
+    const catalog::ReleaseFiles part{
+        request_id, call.principal.subject, {paths.begin() + begin, paths.begin() + end}, identity};
     evicting_count += FTA_TRY(call.gateway.get_catalog().call(part)).item_count;
     return {};
   }));

@@ -66,7 +66,12 @@ class Transfer {
     FTA_TRY(call_.principal.require_permission(auth::Permission::create, call_.path));
     FTA_TRY(check_url(remote_.url));
     const bool is_exclusive = FTA_TRY(call_.forbids_overwrite());
-    auto request = open_source(FTA_TRY(parse_caller_claims()));
+    const IntegrityClaims claims = FTA_TRY(parse_caller_claims());
+    const std::string source_digest = compute_source_digest(claims);
+    // A repeat does not depend on the source, which may be gone by now.
+    const StoreRequest repeat{.is_exclusive = is_exclusive, .source_digest = source_digest};
+    if (FTA_TRY(is_already_stored(call_, repeat))) return {};
+    auto request = open_source(claims);
     if (!request) {
       FTA_TRY(check_destination_is_replaceable(is_exclusive));
       // As a status, the source's error would seem to describe the destination.
@@ -74,6 +79,8 @@ class Transfer {
       return tl::unexpected(request.error());
     }
     request->is_exclusive = is_exclusive;
+    request->source_digest = source_digest;
+    request->check_cancellation = [this] { return check_cancellation(); };
     FTA_TRY(store_file(call_, *request));
     return {};
   }
@@ -95,7 +102,7 @@ class Transfer {
     constexpr double kMarkerIntervalS = 5;
     transferred_bytes_ += byte_count;
     http::Exchange& exchange = call_.exchange;
-    if (exchange.is_peer_closed()) return make_error(ErrorCode::cancelled, "the client closed the connection");
+    FTA_TRY(check_cancellation());
     if (!is_final && (!sends_markers_ || get_monotonic_s() < next_marker_time_s_)) return {};
     next_marker_time_s_ = get_monotonic_s() + kMarkerIntervalS;
     if (!exchange.has_begun_response()) FTA_TRY(exchange.begin_response(202, {{"Content-Type", "text/plain"}}, {}));
@@ -122,6 +129,18 @@ class Transfer {
     ambiguous,    // 200 after a redirect, which a login page answers too.
     stored
   };
+
+  Status check_cancellation() const {
+    if (!call_.exchange.is_peer_closed()) return {};
+    return make_error(ErrorCode::cancelled, "the client closed the connection");
+  }
+
+  // A digest, because the URL can hold a credential.
+  std::string compute_source_digest(const IntegrityClaims& claims) const {
+    std::string description = remote_.url;
+    for (const http::ExpectedDigest& digest : claims.digests) description += "\n" + digest.hex_value;
+    return derive_request_id(call_.principal.subject, description);
+  }
 
   // Integrity fields of the COPY itself, and those to be forwarded, describe the file.
   Result<IntegrityClaims> parse_caller_claims() const {
@@ -250,7 +269,8 @@ class Transfer {
     if (!FTA_TRY(stream.await_continue_for(kContinueTimeoutS))) return false;
     transferred_bytes_ = 0;
     Status write_status;
-    const Status status = read_stored_file(entry, [&](size_t, std::string_view data) {
+    const Status status = read_stored_file(entry, [&](size_t, std::string_view data) -> Status {
+      FTA_TRY(check_cancellation());
       write_status = stream.write(data);
       return write_status ? report_progress(data.size()) : write_status;
     });
@@ -270,6 +290,7 @@ class Transfer {
     bool is_sent = false;
     bool is_redirected = false;
     const auto send_request = [&](const http::ClientRequest& next) -> Result<StreamPointer> {
+      FTA_TRY(check_cancellation());  // The head alone delivers an empty file.
       is_redirected = next.url != remote_.url;
       constexpr int kExpectationFailed = 417;
       for (bool expects_continue = entry.size > 0;; expects_continue = false) {

@@ -56,8 +56,8 @@ Status handle_move(const Call& call) {
   FTA_TRY(call.principal.require_permission(auth::Permission::create, *destination));
   const bool is_exclusive = FTA_TRY(call.forbids_overwrite());
   const bool may_replace = !is_exclusive && call.principal.has_permission(auth::Permission::modify, *destination);
-  const auto outcome = call.gateway.get_catalog().call(
-      catalog::MoveEntry{FTA_TRY(call.get_identity()), call.path, *destination, may_replace});
+  const auto outcome = call.gateway.get_catalog().call(catalog::MoveEntry{
+      FTA_TRY(call.get_identity()), call.path, *destination, may_replace, is_exclusive ? "exclusive" : ""});
   // Also after a replacement, where RFC 4918 has 204: Rucio accepts only 201.
   if (outcome) return call.exchange.send_response({201});
   if (outcome.error().code == ErrorCode::already_exists && !may_replace) {

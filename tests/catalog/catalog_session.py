@@ -2,10 +2,14 @@
 
 import json
 import pathlib
+import re
+import uuid
 
 import psycopg2
 
 SOURCE_DIRECTORY = pathlib.Path(__file__).parents[2] / "src" / "catalog"
+OUTCOME_OPERATIONS = set(re.findall(r"\w+", re.search(
+    r"RETURN '\{(.*?)\}'", (SOURCE_DIRECTORY / "functions" / "stored_outcomes.sql").read_text(), re.DOTALL)[1]))
 
 
 class Session:
@@ -24,6 +28,9 @@ class Session:
         return self.query(sql, *parameters)[0][0]
 
     def call_batch(self, function, requests):
+        if function in OUTCOME_OPERATIONS:
+            requests = [{"identity": {"user": "user", "key": uuid.uuid4().hex, "is_client_key": False}, **request}
+                        for request in requests]
         return json.loads(self.get_value("SELECT fta.execute_batch(%s, %s, false)", function, json.dumps(requests)))
 
     def call(self, function, **request):

@@ -3,6 +3,7 @@
 import contextlib
 import gzip
 import hashlib
+import http.client
 import http.server
 import os
 import pathlib
@@ -17,7 +18,7 @@ import zlib
 import pytest
 import requests
 
-from harness import DEFAULT_SETTINGS, check_problem, run_client
+from harness import DEFAULT_SETTINGS, check_problem, run_client, wait_until
 
 CONTENT = os.urandom(3 << 20)
 DIGEST = f"adler32={zlib.adler32(b'content'):08x}"
@@ -236,3 +237,28 @@ def test_copy_is_disabled_by_default(cluster, peer):
     peer.requests.clear()
     check_problem(cluster.request("COPY", "/file", headers={"Source": peer.url + "/file"}), 501, "disabled")
     assert peer.requests == []
+
+
+@pytest.mark.parametrize("overwrite", ["T", "F"])
+def test_repeated_pull_succeeds_after_the_source_is_gone(site, peer, directory, overwrite):
+    headers = {"Source": peer.url + "/file", "Idempotency-Key": directory, "Overwrite": overwrite}
+    peer.responses = {"/file": (200, {"Digest": DIGEST}, b"content")}
+    assert copy(site, directory, **headers).startswith("success")
+    peer.responses = {"/file": (404, {}, b""), "/other": (404, {}, b"")}
+    assert copy(site, directory, **headers).startswith("success")
+    response = site.request("COPY", directory, headers=headers | {"Source": peer.url + "/other"})
+    check_problem(response, 400, "Idempotency-Key")
+
+
+@pytest.mark.parametrize("content", [b"", b"content"])
+def test_pull_that_is_cancelled_before_its_commit_stores_nothing(site, peer, directory, content):
+    peer.responses = {"/file": (200, {"Digest": f"adler32={zlib.adler32(content):08x}"}, content)}
+    with site.arm_fault_point("write.before_commit", "pause", node_names=["buffer-0"]) as point:
+        with contextlib.closing(http.client.HTTPConnection(site.endpoints[0].removeprefix("http://"))) as connection:
+            connection.request("COPY", directory, headers={"Authorization": f"Bearer {site.admin_token}",
+                                                           "Source": peer.url + "/file"})
+            point.wait_until_reached()
+        site.write_file(directory, b"newer", endpoint=1)
+    wait_until(lambda: any((line["method"], line.get("path")) == ("COPY", directory)
+                           for line in site.read_access_log()))
+    assert site.read_file(directory) == b"newer"

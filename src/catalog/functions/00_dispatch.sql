@@ -132,6 +132,10 @@ END $$;
 CREATE FUNCTION get_request_key(request jsonb) RETURNS uuid LANGUAGE sql STABLE
 RETURN md5((request->'identity')::text)::uuid;
 
+-- What the client requires beyond the fingerprint, such as that no file is replaced.
+CREATE FUNCTION get_conditions_digest(arguments jsonb) RETURNS uuid LANGUAGE sql STABLE
+RETURN md5(concat(arguments->>'is_recursive', arguments->>'conditions'))::uuid;
+
 -- Returns the first outcome of this identity, or null. `fingerprint` describes what the request does.
 CREATE FUNCTION find_outcome(request jsonb, fingerprint text) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -141,7 +145,7 @@ BEGIN
   PERFORM pg_advisory_xact_lock(uuid_hash_extended(key, 0));
   SELECT * INTO stored FROM request_outcomes WHERE has_key(request_key, key);
   IF NOT FOUND THEN PERFORM confirm_first_attempt(key); END IF;
-  IF stored.fingerprint <> md5(fingerprint)::uuid THEN
+  IF stored.fingerprint <> md5(fingerprint)::uuid OR stored.conditions_digest <> get_conditions_digest(request) THEN
     RETURN make_error('invalid_argument', 'this Idempotency-Key was already used for a different request');
   END IF;
   RETURN stored.outcome;
@@ -153,6 +157,7 @@ DECLARE
   deferred_keys text := defer_request_keys(ARRAY[key]);
 BEGIN
   INSERT INTO request_outcomes VALUES (key, md5(fingerprint)::uuid, get_service_time(),
-                                       (request#>'{identity,is_client_key}')::boolean, outcome);
+                                       (request#>'{identity,is_client_key}')::boolean, outcome,
+                                       get_conditions_digest(request));
   RETURN outcome;
 END $$;

@@ -62,6 +62,7 @@ DECLARE
   refusal jsonb := check_names('buffer node', names, ARRAY(SELECT name FROM nodes WHERE role = 'buffer'));
 BEGIN
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  PERFORM pg_advisory_xact_lock(get_drain_lock_class(), 0);
   UPDATE nodes SET is_draining = (request->'is_draining')::boolean WHERE name = ANY (names);
   PERFORM start_repair(node_id) FROM nodes WHERE name = ANY (names);  -- Its notices move the pinned files.
   RETURN make_item_count((SELECT count(*) FROM nodes WHERE name = ANY (names)));
@@ -99,8 +100,7 @@ END $$;
 
 CREATE FUNCTION add_blank_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  fingerprint text := 'add_blank_tapes ' || (request - 'identity')::text;
-  outcome jsonb := find_outcome(request, fingerprint);
+  outcome jsonb;
   tape_count int := request->>'tape_count';
   capacity bigint := nullif((request->>'capacity_bytes')::bigint, 0);
   pool_name text := nullif(request->>'pool', '');
@@ -110,7 +110,6 @@ DECLARE
   max_tape_count CONSTANT int := 100000;
   min_capacity_bytes CONSTANT bigint := 10000;
 BEGIN
-  IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM FROM cluster FOR UPDATE;
   SELECT * INTO library FROM libraries WHERE name = request->>'library' AND NOT is_removed;
   SELECT * INTO last_tape FROM tapes WHERE library_id = library.library_id ORDER BY tape_id DESC LIMIT 1;
@@ -131,9 +130,9 @@ BEGIN
      WHERE pool = ANY (pool_ids) AND refusal IS NOT NULL LIMIT 1));
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM add_tapes(library, pool, tape_count, capacity);
-  RETURN store_outcome(request, fingerprint, to_jsonb(ARRAY(
+  RETURN to_jsonb(ARRAY(
     SELECT name FROM tapes WHERE library_id = library.library_id AND tape_id > coalesce(last_tape.tape_id, 0)
-    ORDER BY tape_id)));
+    ORDER BY tape_id));
 END $$;
 
 CREATE FUNCTION define_storage_class(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$

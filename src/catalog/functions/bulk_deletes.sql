@@ -89,10 +89,23 @@ CREATE FUNCTION try_exclude_long_deletes() RETURNS boolean LANGUAGE sql
 RETURN pg_try_advisory_xact_lock_shared(get_long_delete_lock_class(), 0)
        AND pg_try_advisory_xact_lock_shared(get_long_delete_lock_class(), 1);
 
+-- Returns the path_index of each AlternativePath that names a file.
+CREATE FUNCTION select_ambiguous_indexes(alternatives jsonb) RETURNS bigint[] LANGUAGE plpgsql AS $$
+BEGIN
+  IF coalesce(alternatives, '[]') = '[]' THEN RETURN '{}'; END IF;
+  RETURN ARRAY(
+    SELECT path_index
+    FROM unnest(select_ids(alternatives, '$[*].path_index'),
+                resolve_paths(to_text_array(jsonb_path_query_array(alternatives, '$[*].path')))) listed (path_index, id)
+    WHERE is_file_id(id));
+END $$;
+
 CREATE FUNCTION delete_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   max_short_path_count CONSTANT int := 1000;
-  paths text[] := to_text_array(request->'paths');
+  listed_paths text[] := to_text_array(request->'paths');
+  paths text[] := listed_paths;
+  ambiguous_indexes bigint[];
   fingerprint text := 'delete_files ' || md5(paths::text);
   outcome jsonb := find_outcome(request, fingerprint);
   directories listed_directory[];
@@ -103,6 +116,11 @@ DECLARE
   not_found_indexes bigint[] := '{}';
 BEGIN
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
+  ambiguous_indexes := select_ambiguous_indexes(request->'alternatives');
+  IF ambiguous_indexes <> '{}' THEN
+    paths := ARRAY(SELECT path FROM unnest(listed_paths) WITH ORDINALITY listed (path, number)
+                   WHERE number - 1 NOT IN (SELECT unnest(ambiguous_indexes)));
+  END IF;
   directories := ARRAY(
     SELECT (get_parent_path(path), array_agg(DISTINCT get_base_name(path) COLLATE "C"), NULL, NULL)::listed_directory
     FROM unnest(paths) path GROUP BY get_parent_path(path) ORDER BY get_parent_path(path));
@@ -120,8 +138,9 @@ BEGIN
            array_agg(path_index) FILTER (WHERE inherits_protection)
     INTO not_found_indexes, protected_indexes
     FROM (SELECT min(number) - 1 path_index, bool_or(path IN (SELECT unnest(protected_paths))) inherits_protection
-          FROM unnest(paths) WITH ORDINALITY listed (path, number)
-          WHERE path NOT IN (SELECT unnest(deleted_paths)) GROUP BY path COLLATE "C" ORDER BY 1) remaining;
+          FROM unnest(listed_paths) WITH ORDINALITY listed (path, number)
+          WHERE path NOT IN (SELECT unnest(deleted_paths)) AND number - 1 NOT IN (SELECT unnest(ambiguous_indexes))
+          GROUP BY path COLLATE "C" ORDER BY 1) remaining;
   END IF;
   IF deleted_ids <> '{}' THEN
     PERFORM queue_purge(deleted_ids, get_time()),
@@ -129,5 +148,5 @@ BEGIN
   END IF;
   RETURN store_outcome(request, fingerprint, jsonb_strip_nulls(jsonb_build_object(
     'deleted_count', cardinality(deleted_ids), 'not_found_indexes', not_found_indexes,
-    'protected_indexes', protected_indexes)));
+    'protected_indexes', protected_indexes, 'ambiguous_indexes', nullif(ambiguous_indexes, '{}'))));
 END $$;

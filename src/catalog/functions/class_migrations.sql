@@ -4,11 +4,9 @@
 
 CREATE FUNCTION start_migration(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  fingerprint text := 'start_migration ' || (request - 'identity')::text;
-  response jsonb := find_outcome(request, fingerprint);
+  response jsonb;
   id bigint;
 BEGIN
-  IF response IS NOT NULL THEN RETURN response; END IF;
   response := coalesce(check_new_name('class', request->>'storage_class'), set_directory_class(request));
   IF response ? 'error_code' THEN RETURN response; END IF;
   id := (resolve_path(request->>'path')).entry_id;
@@ -19,8 +17,8 @@ BEGIN
     DELETE FROM class_scans WHERE scan_id > 0 AND entry_id = id;
     INSERT INTO class_scans (entry_id) VALUES (id);
   END IF;
-  RETURN store_outcome(request, fingerprint, (SELECT describe_migration(class_migrations) FROM class_migrations
-                                              WHERE directory_id = id AND outcome IS NULL));
+  RETURN (SELECT describe_migration(class_migrations) FROM class_migrations
+          WHERE directory_id = id AND outcome IS NULL);
 END $$;
 
 CREATE FUNCTION describe_migration(migration class_migrations) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$

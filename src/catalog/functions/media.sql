@@ -109,15 +109,13 @@ BEGIN
     ORDER BY name) pool));
 END $$;
 
--- The stored outcome keeps a delayed repeat from removing a new pool of the same name (R2).
 CREATE FUNCTION remove_pool(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   pool_name text := request->>'name';
-  outcome jsonb := find_outcome(request, 'remove_pool ' || pool_name);
+  outcome jsonb;
   pool int;
   class_ids int[];
 BEGIN
-  IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM lock_classes();
   PERFORM FROM cluster FOR UPDATE;
   pool := (SELECT pool_id FROM pools WHERE has_key(name, pool_name) FOR UPDATE);
@@ -134,7 +132,7 @@ BEGIN
   UPDATE storage_classes SET is_removed = true, name = format('%s (removed, id %s)', name, class_id)
   WHERE has_any_key(class_id, class_ids);
   DELETE FROM pools WHERE has_key(pool_id, pool);
-  RETURN store_outcome(request, 'remove_pool ' || pool_name, '{}');
+  RETURN '{}';
 END $$;
 
 CREATE FUNCTION list_libraries(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$

@@ -84,13 +84,6 @@ BEGIN
   RETURN '{}';
 END $$;
 
--- A report alone does not show that a node is drained: it lags, and is empty until the node has read its inventory.
-CREATE FUNCTION is_node_empty(id int, buffer_report jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN coalesce((buffer_report->>'used_bytes')::bigint, 0) = 0
-         AND (SELECT replica_id FROM replicas WHERE node_id = id ORDER BY replica_id LIMIT 1) IS NULL;
-END $$;
-
 -- request->'reports' has the buffer reports, by incarnation.
 CREATE FUNCTION list_nodes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE reports jsonb := request->'reports';

@@ -5,6 +5,7 @@ DECLARE
   id bigint := request->>'file_id';
   kept_id bigint := request->>'kept_replica_id';
   new_id bigint := request#>>'{replica,replica_id}';
+  refusal jsonb := check_placement(request, lock_draining_nodes(request));
   upload uploads;
 BEGIN
   SELECT * INTO upload FROM uploads WHERE has_key(file_id, id) AND NOT is_aborted FOR UPDATE;
@@ -12,6 +13,7 @@ BEGIN
     RETURN make_fenced_error('upload');
   END IF;
   IF new_id = ANY (upload.replica_ids) THEN RETURN '{}'; END IF;
+  IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
   SELECT replica_id, id, node_id, true FROM unnest(upload.replica_ids, upload.node_ids) replaced (replica_id, node_id)
   WHERE replica_id <> kept_id;

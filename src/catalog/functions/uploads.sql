@@ -2,7 +2,7 @@
 
 -- A request of begin_upload or commit_upload. `number` is its position in the batch, from 1.
 CREATE TYPE upload_request AS (number int, key uuid, is_client_key boolean, path text, file_id bigint, size bigint,
-                               adler32 bigint, crc32c bigint, collocation_hint text);
+                               adler32 bigint, crc32c bigint, collocation_hint text, conditions_digest uuid);
 
 -- Parses the requests, and locks their identities as find_outcome does.
 CREATE FUNCTION lock_upload_requests(requests jsonb, OUT parsed upload_request[], OUT paths text[],
@@ -10,7 +10,7 @@ CREATE FUNCTION lock_upload_requests(requests jsonb, OUT parsed upload_request[]
 DECLARE lock_keys bigint[];
 BEGIN
   SELECT array_agg((number, key, value#>'{identity,is_client_key}', path, file_id, size, adler32, crc32c,
-                    collocation_hint)::upload_request),
+                    collocation_hint, get_conditions_digest(value))::upload_request),
          array_agg(path), array_agg(file_id), array_agg(uuid_hash_extended(key, 0))
   INTO parsed, paths, file_ids, lock_keys
   FROM (SELECT *, ordinality number, get_request_key(value) key
@@ -51,6 +51,7 @@ END $$;
 
 CREATE FUNCTION begin_upload_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
+  draining_ids int[] := lock_draining_nodes(requests);
   gateway_ids int[] := lock_incarnations(requests);
   batch record := lock_upload_requests(requests);
   responses jsonb[];
@@ -58,9 +59,10 @@ DECLARE
 BEGIN
   SELECT array_agg(coalesce(outcome, '{}')), jsonb_agg(requests->(number - 1)) FILTER (WHERE outcome IS NULL)
   INTO responses, admitted
-  FROM (SELECT number, CASE WHEN entry_id IS NOT NULL OR is_below_file OR gateway_ids[number] IS NULL
-                                 OR (SELECT true FROM request_outcomes WHERE request_key = key LIMIT 1)
-                            THEN check_upload(requests->(number - 1), gateway_ids[number] IS NULL) END outcome
+  FROM (SELECT number, coalesce(CASE WHEN entry_id IS NOT NULL OR is_below_file OR gateway_ids[number] IS NULL
+                                          OR (SELECT true FROM request_outcomes WHERE request_key = key LIMIT 1)
+                                     THEN check_upload(requests->(number - 1), gateway_ids[number] IS NULL) END,
+                                check_placement(requests->(number - 1), draining_ids)) outcome
         FROM unnest(batch.parsed), select_resolution(path) OFFSET 0) checked;
   PERFORM insert_uploads(admitted);
   RETURN responses;
@@ -68,24 +70,26 @@ END $$;
 
 CREATE FUNCTION register_uploads_batch(requests jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
+  draining_ids int[] := lock_draining_nodes(requests);
   gateway_ids int[] := lock_incarnations(requests);
   responses jsonb[];
   admitted jsonb;
+  unused_ids bigint[];
 BEGIN
-  SELECT array_agg(CASE WHEN gateway_id IS NULL THEN make_fenced_error('incarnation') ELSE '{}' END),
-         jsonb_agg(request) FILTER (WHERE gateway_id IS NOT NULL)
-  INTO responses, admitted
-  FROM ROWS FROM (jsonb_array_elements(requests), unnest(gateway_ids)) calls (request, gateway_id);
-  IF admitted @? '$[*].unused_file_ids[*]' THEN
-    PERFORM abort_uploads(select_ids(admitted, '$[*].unused_file_ids[*]'));
-  END IF;
+  SELECT array_agg(coalesce(refusal, '{}')), jsonb_agg(request) FILTER (WHERE refusal IS NULL),
+         select_ids(jsonb_agg(request->'unused_file_ids') FILTER (WHERE gateway_id IS NOT NULL), '$[*][*] ? (@ > 0)')
+  INTO responses, admitted, unused_ids
+  FROM ROWS FROM (jsonb_array_elements(requests), unnest(gateway_ids)) calls (request, gateway_id),
+       coalesce(CASE WHEN gateway_id IS NULL THEN make_fenced_error('incarnation') END,
+                check_placement(request, draining_ids)) refusal;
+  IF unused_ids <> '{}' THEN PERFORM abort_uploads(unused_ids); END IF;
   PERFORM insert_uploads(jsonb_path_query_array(admitted, '$[*].uploads[*]'));
   RETURN responses;
 END $$;
 
-CREATE FUNCTION make_stored_outcome(id bigint, size bigint, adler32 bigint) RETURNS jsonb LANGUAGE sql STABLE
-RETURN jsonb_build_object('is_stored', true, 'file_id', id, 'size', size, 'adler32', adler32);
-
+CREATE FUNCTION make_stored_outcome(id bigint, size bigint, adler32 bigint, crc32c bigint) RETURNS jsonb
+LANGUAGE sql STABLE
+RETURN jsonb_build_object('is_stored', true, 'file_id', id, 'size', size, 'adler32', adler32, 'crc32c', crc32c);
 
 -- Precondition: the path and the upload are locked. Decides and stores the outcome. If that is a new file, gives it its
 -- name and sets new_class_id, and the caller inserts its rows.
@@ -106,7 +110,7 @@ BEGIN
   outcome := link_entry(upload.file_id, path, target, (request->'may_replace')::boolean, request#>>'{identity,user}');
   IF NOT outcome ? 'error_code' THEN
     new_class_id := target.class_id;
-    outcome := make_stored_outcome(upload.file_id, upload.size, upload.adler32);
+    outcome := make_stored_outcome(upload.file_id, upload.size, upload.adler32, upload.crc32c);
   END IF;
   outcome := store_outcome(request, 'put ' || path, outcome);
 END $$;
@@ -135,7 +139,7 @@ BEGIN
   ), stored AS (
     INSERT INTO request_outcomes
     SELECT key, md5('put ' || path)::uuid, service_time_s, is_client_key,
-           make_stored_outcome(file_id, size, adler32)
+           make_stored_outcome(file_id, size, adler32, crc32c), conditions_digest
     FROM linked)
   SELECT array_agg(number) numbers, array_agg(class_id) class_ids, defer_request_keys(array_agg(key))
   INTO links FROM linked;
@@ -196,7 +200,7 @@ BEGIN
       responses[upload.number] := linked.outcome;
       class_ids[upload.number] := linked.new_class_id;
     ELSE
-      responses[upload.number] := make_stored_outcome(upload.file_id, upload.size, upload.adler32);
+      responses[upload.number] := make_stored_outcome(upload.file_id, upload.size, upload.adler32, upload.crc32c);
     END IF;
   END LOOP;
   PERFORM create_files(batch.parsed, class_ids);

@@ -1,6 +1,14 @@
 -- Generates call_operation(function_name, requests) from the functions of all other files, so this one is loaded last.
 -- Dynamic SQL would be parsed and planned on every call.
 
+-- The PL/pgSQL statements that set `response` for one request of the operation `name`.
+CREATE FUNCTION format_request_call(name text) RETURNS text LANGUAGE sql STABLE
+RETURN format(CASE WHEN name = ANY (list_outcome_operations())
+                   THEN 'call_identity := make_call_identity(%1$L, requests->request_index);
+                         response := coalesce(find_outcome(call_identity, %1$L),
+                                              store_outcome(call_identity, %1$L, %1$I(requests->request_index)))::text;'
+                   ELSE 'response := %1$I(requests->request_index)::text;' END, name);
+
 -- The PL/pgSQL statements that run a batch of the operation `name`.
 CREATE FUNCTION format_operation_call(name text) RETURNS text LANGUAGE sql STABLE
 RETURN CASE WHEN to_regproc(name || '_batch') IS NOT NULL THEN format('RETURN %I(requests)::text[];', name || '_batch')
@@ -8,9 +16,10 @@ RETURN CASE WHEN to_regproc(name || '_batch') IS NOT NULL THEN format('RETURN %I
                              THEN format('IF request_count > 1 THEN PERFORM %I(requests); END IF;', 'lock_for_' || name)
                         END,
                         format('FOR request_index IN 0..request_count - 1 LOOP
-                                  responses := responses || %I(requests->request_index)::text;
+                                  %s
+                                  responses := responses || response;
                                 END LOOP;
-                                RETURN responses;', name)) END;
+                                RETURN responses;', format_request_call(name))) END;
 
 -- A binary search for function_name among the sorted `names`.
 CREATE FUNCTION format_operation_search(names text[]) RETURNS text LANGUAGE plpgsql STABLE AS $$
@@ -29,6 +38,8 @@ BEGIN
     CREATE FUNCTION call_operation(function_name text, requests jsonb) RETURNS text[] LANGUAGE plpgsql AS $body$
     DECLARE
       request_count int := jsonb_array_length(requests);
+      call_identity jsonb;
+      response text;
       responses text[] := '{}';
     BEGIN
       %s
