@@ -12,11 +12,20 @@ constexpr double kFreeTermCount = 2;  // A failover can take two terms.
 constexpr double kMaxDoublingCount = 4;
 constexpr double kMirrorRetryDelayS = 5;
 
+// Rule 13: true if `member` has led alone after the catalog grew to `list`. No list shrinks below three members.
+bool has_diverged(const ElectionStatus& member, const MemberList& list) {
+  return member.members.names.size() == 1 && list.names.size() >= 3 && list.term > 0 &&
+         (member.role >= ElectionRole::elected ||
+          member.members.term > (list.growth_term > 0 ? list.growth_term : list.term));
+}
+
 }  // namespace
 
-Election::Election(std::string name, int64_t incarnation, DurableState saved, double timeout_s)
+Election::Election(std::string name, int64_t incarnation, DurableState saved, double timeout_s,
+                   std::vector<std::string> configured_names)
     : name_(std::move(name)),
       base_timeout_s_(timeout_s),
+      configured_names_(std::move(configured_names)),
       incarnation_(incarnation),
       state_(saved),
       saved_(std::move(saved)) {}
@@ -58,6 +67,7 @@ ElectionStatus Election::get_status() const {
           .is_caught_up = is_caught_up_,
           .has_leader = has_leader(),
           .is_eligible = is_eligible(),
+          .is_forced = now_s_ < forced_until_s_,
           .is_running = server_.is_running,
           .is_empty = server_.is_empty,
           .is_fenced = is_order_in(OrderKind::fence, OrderProgress::done),
@@ -87,7 +97,7 @@ bool Election::is_quorum(const Statuses& members) const {
   const size_t empty_count = std::ranges::count(members, true, &ElectionStatus::is_empty);
   return caught_up_count >= get_majority() || members.size() == state_.members.names.size() ||
          members.size() - empty_count + std::min<size_t>(empty_count, 1) > get_majority() ||
-         (now_s_ < forced_until_s_ && members.size() >= get_majority());
+         (std::ranges::any_of(members, &ElectionStatus::is_forced) && members.size() >= get_majority());
 }
 
 bool Election::is_held_by_others(const WalPosition& position) const {
@@ -121,6 +131,12 @@ void Election::receive_message(const ElectionMessage& message) {
   const int64_t previous_echo = peer.message ? peer.message->echoed_sequence_number : 0;
   if (message.echoed_sequence_number < previous_echo) return;
   if (is_same_incarnation && message.sequence_number <= peer.message->sequence_number) return;
+  if (state_.members.names.size() == 1 && has_diverged(get_status(), status.members)) {
+    has_diverged_ = true;
+    has_learned_term_ = is_caught_up_ = false;
+    step_down(0);
+  }
+  if (has_diverged_ || has_diverged(status, state_.members)) return;
   if (message.echoed_sequence_number > previous_echo) peer.heard_at_s = now_s_;
   peer.message = message;
 
@@ -144,7 +160,9 @@ void Election::receive_message(const ElectionMessage& message) {
 }
 
 void Election::record_server_state(const ServerState& state) {
-  if (state.copy_number != server_.copy_number) ++incarnation_;
+  const bool has_lost_wal = state.wal_loss_count != server_.wal_loss_count;
+  if (has_lost_wal || state.copy_number != server_.copy_number) ++incarnation_;
+  if (has_lost_wal) is_caught_up_ = false;  // Rule 12.
   // Rule 10: a copy that is rewound or cloned leaves its position behind, but one that has vanished does not.
   if (state.is_empty && state.position == WalPosition()) is_caught_up_ = false;
   server_ = state;
@@ -169,16 +187,30 @@ void Election::step_down(double ineligible_s) {
   ineligible_until_s_ = std::max(ineligible_until_s_, now_s_ + ineligible_s);
 }
 
+bool Election::has_heard_majority(const std::vector<std::string>& names) {
+  const size_t heard_count = std::ranges::count_if(
+      peers_, [&](const auto& entry) { return entry.second.message && std::ranges::count(names, entry.first) > 0; });
+  const size_t other_count = names.size() - std::ranges::count(names, name_);
+  const size_t required_count = std::min(other_count, names.size() / 2 + (has_forced_member() ? 0 : 1));
+  if (heard_count < required_count) {
+    wait_reason_ =
+        fmt::format("waiting for {} other members after its start: {} have answered", required_count, heard_count);
+    return false;
+  }
+  return true;
+}
+
 // Rule 2. A vote for itself, without being a candidate, is no vote.
 void Election::learn_term() {
-  const size_t heard_count =
-      std::ranges::count_if(peers_, [&](const auto& entry) { return entry.second.message && is_member(entry.first); });
-  const size_t other_count = state_.members.names.size() - (is_member(name_) ? 1 : 0);
-  if (heard_count < std::min(other_count, get_majority() - (now_s_ < forced_until_s_ ? 1 : 0))) {
-    wait_reason_ = fmt::format("waiting for {} other members after its start: {} have answered",
-                               std::min(other_count, get_majority()), heard_count);
+  if (has_diverged_) {
+    wait_reason_ =
+        "it has led alone with a disk from before the catalog grew; stop it, empty its directory, and start it with "
+        "the current inventory";
     return;
   }
+  // Rule 13: so short a list has no majority that must know of a later one.
+  const bool may_have_grown = state_.members.names.size() < 3;
+  if (!has_heard_majority(state_.members.names) || (may_have_grown && !has_heard_majority(configured_names_))) return;
   has_learned_term_ = true;
   vote_ = name_;
 }

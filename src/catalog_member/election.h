@@ -16,7 +16,9 @@ class Election {
   static constexpr double kResignTimeoutS = 5;
 
   // `incarnation` must be positive and far from all earlier ones, because it is incremented for each new copy.
-  Election(std::string name, int64_t incarnation, DurableState saved, double timeout_s);
+  // `configured_names` are the members in the inventory.
+  Election(std::string name, int64_t incarnation, DurableState saved, double timeout_s,
+           std::vector<std::string> configured_names = {});
 
   // Messages can be lost, delayed, duplicated and reordered.
   void receive_message(const ElectionMessage& message);
@@ -32,7 +34,7 @@ class Election {
   Status request_switchover();
   // For the primary: changes the member list to `names`, step by step.
   Status request_members(std::vector<std::string> names);
-  // For a minute, any majority suffices, even if it has lost commits.
+  // For a minute, any majority that includes this member suffices, even if it has lost commits.
   void force_quorum() { forced_until_s_ = now_s_ + kForceDurationS; }
 
   ElectionMessage make_message(const std::string& recipient);
@@ -41,6 +43,8 @@ class Election {
   const Order& get_order() const { return order_; }
   // The statuses of the other members with which it has had a round trip within the timeout.
   std::vector<ElectionStatus> list_live_peers() const;
+  // True if force_quorum is in effect on this member or a live one.
+  bool has_forced_member() const { return !select_members(&ElectionStatus::is_forced).empty(); }
   // True if it is the primary, its term has committed, and a majority is in contact.
   bool is_established_primary() const;
   // True if the other members that have replayed the current term's WAL up to `position` are a majority of all.
@@ -81,6 +85,8 @@ class Election {
   Statuses select_members(const Predicate& is_selected) const;
   bool is_quorum(const Statuses& members) const;
   void adopt_term(int64_t term);
+  // Sets the wait reason if it returns false.
+  bool has_heard_majority(const std::vector<std::string>& names);
   void learn_term();
   void step_down(double ineligible_s);
   Order advance_follower();
@@ -99,6 +105,7 @@ class Election {
 
   const std::string name_;
   const double base_timeout_s_;
+  const std::vector<std::string> configured_names_;
   int64_t incarnation_;
   int64_t sequence_number_ = 0;
   DurableState state_;
@@ -110,6 +117,7 @@ class Election {
   std::string successor_;
   bool has_learned_term_ = false;
   bool is_caught_up_ = false;
+  bool has_diverged_ = false;  // Rule 13.
   Order order_{.id = 1};
   std::string wait_reason_;
 

@@ -75,6 +75,7 @@ void Election::change_members() {
   const auto is_requested = [&](const std::string& name) { return std::ranges::count(requested_names_, name) > 0; };
   for (const ElectionStatus& peer : list_live_peers()) {
     if (is_member(peer.name) || !is_requested(peer.name) || !peer.is_caught_up || peer.is_empty) continue;
+    if (names.size() == 1) state_.members.growth_term = state_.term;
     names.insert(std::ranges::upper_bound(names, peer.name), peer.name);
     ++state_.members.version;
     return;

@@ -43,7 +43,8 @@ ElectionRunner::ElectionRunner(Members& members, const NodeConfig& node, const M
     : members_(members),
       node_(node),
       directory_(directory),
-      election_(node.name, generate_incarnation(), file.state, members.get_settings().catalog_election_timeout_s),
+      election_(node.name, generate_incarnation(), file.state, members.get_settings().catalog_election_timeout_s,
+                members.get_sorted_names()),
       addresses_(file.addresses) {}
 
 Result<std::unique_ptr<ElectionRunner>> ElectionRunner::start(Members& members, const NodeConfig& node,
@@ -55,12 +56,8 @@ Result<std::unique_ptr<ElectionRunner>> ElectionRunner::start(Members& members, 
     return make_error(ErrorCode::invalid_argument, "{} has the unknown format_version {}", kStateFile,
                       file.format_version);
   }
-  MemberList configured;
-  for (const NodeConfig& member : members.get_nodes()) {
-    configured.names.push_back(member.name);
-    file.addresses[member.name] = {member.host, member.port};
-  }
-  std::ranges::sort(configured.names);
+  const MemberList configured{.names = members.get_sorted_names()};
+  for (const NodeConfig& member : members.get_nodes()) file.addresses[member.name] = {member.host, member.port};
   if (is_new || file.state.members.term == 0) file.state.members = configured;
 
   std::unique_ptr<ElectionRunner> runner(new ElectionRunner(members, node, directory, file));
@@ -162,18 +159,22 @@ void ElectionRunner::send_messages(const std::string& recipient, const std::stop
 }
 
 void ElectionRunner::save_states(const std::stop_token& stop) {
-  StateFile saved;
+  std::pair<StateFile, int64_t> saved;
   std::unique_lock lock(mutex_);
-  const auto get_current = [&] { return StateFile{.state = election_.get_durable_state(), .addresses = addresses_}; };
+  // Each incarnation saves the file again, because its disk can be an older one.
+  const auto get_current = [&] {
+    return std::pair(StateFile{.state = election_.get_durable_state(), .addresses = addresses_},
+                     announced_status_.incarnation);
+  };
   while (changed_.wait(lock, stop, [&] { return get_current() != saved; }) && !stop.stop_requested()) {
-    const StateFile file = get_current();
+    const auto [file, incarnation] = get_current();
     lock.unlock();
     const Status status = directory_.write(kStateFile, format_json(file));
     if (!status) spdlog::error("this member cannot vote: {}", status.error().message);
     if (!status) sleep_for(kProbeIntervalS, stop);
     lock.lock();
     if (!status) continue;
-    saved = file;
+    saved = {file, incarnation};
     election_.record_saved_state(file.state);
     advance_election();
   }

@@ -23,8 +23,9 @@ struct MemberList {
   int64_t term = 0;
   int64_t version = 0;
   std::vector<std::string> names;  // Sorted.
+  int64_t growth_term = 0;         // In which the list grew from one member, if that is known.
   bool operator==(const MemberList&) const = default;
-  FTA_FIELDS(MemberList, term, version, names)
+  FTA_FIELDS(MemberList, term, version, names, growth_term)
 };
 
 // What a member syncs to disk.
@@ -51,13 +52,14 @@ struct ElectionStatus {
   bool is_caught_up = false;
   bool has_leader = false;   // It is, or hears from, a candidate or a primary. False is its pre-vote.
   bool is_eligible = false;  // It could be a candidate.
+  bool is_forced = false;    // An operator lets any majority that includes it elect.
   bool is_running = false;
   bool is_empty = false;
   bool is_fenced = false;  // `position` is final.
   WalPosition position;
   bool operator==(const ElectionStatus&) const = default;
   FTA_FIELDS(ElectionStatus, name, incarnation, term, members, role, vote, successor, is_saved, has_learned_term,
-             is_caught_up, has_leader, is_eligible, is_running, is_empty, is_fenced, position)
+             is_caught_up, has_leader, is_eligible, is_forced, is_running, is_empty, is_fenced, position)
 };
 
 struct ElectionMessage {
@@ -95,9 +97,10 @@ enum class OrderProgress { pending, done, failed };
 struct ServerState {
   int64_t order_id = 0;
   OrderProgress progress = OrderProgress::pending;
-  int64_t copy_number = 0;  // Rises before the copy is rewound or discarded.
-  bool is_running = false;  // It answers queries, so it can supply WAL.
-  bool is_empty = false;    // It has no copy, or an unfinished one.
+  int64_t copy_number = 0;     // Rises before the copy is rewound or discarded, and when it has lost WAL.
+  int64_t wal_loss_count = 0;  // Rises when the disk lacks, or may lack, WAL that the member has confirmed.
+  bool is_running = false;     // It answers queries, so it can supply WAL.
+  bool is_empty = false;       // It has no copy, or an unfinished one.
   bool is_verified = false;
   bool is_disk_full = false;
   bool is_stalled = false;  // As the primary, it no longer serves requests.

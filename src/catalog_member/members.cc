@@ -29,6 +29,13 @@ std::vector<NodeConfig> Members::get_nodes() const {
   return node_lists_.front();
 }
 
+std::vector<std::string> Members::get_sorted_names() const {
+  std::vector<std::string> names;
+  for (const NodeConfig& node : get_nodes()) names.push_back(node.name);
+  std::ranges::sort(names);
+  return names;
+}
+
 void Members::set_nodes(std::vector<NodeConfig> nodes) {
   const std::lock_guard lock(mutex_);
   const auto known = std::ranges::find(node_lists_, to_json(nodes), to_json<std::vector<NodeConfig>>);

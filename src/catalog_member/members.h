@@ -47,6 +47,7 @@ class Members {
   const Settings& get_settings() const { return settings_; }
   const auth::Secrets& get_secrets() const { return secrets_; }
   std::vector<NodeConfig> get_nodes() const;
+  std::vector<std::string> get_sorted_names() const;
   // For a supervisor, which learns the current members from the election.
   void set_nodes(std::vector<NodeConfig> nodes);
   const std::vector<NodeConfig>& get_backup_nodes() const { return backup_nodes_; }

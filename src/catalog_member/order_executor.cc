@@ -110,11 +110,46 @@ Status OrderExecutor::open_server() {
   return {};
 }
 
+// Rule 12: only the running server knows how much WAL it has confirmed, because its files can be damaged or replaced.
+Status OrderExecutor::stop_server() {
+  if (!std::exchange(can_confirm_commits_, false)) return postgresql_.kill_server();
+  const Result<WalState> wal = postgresql_.query_wal_state([] { return false; });
+  Status status = postgresql_.kill_server();
+  has_unchecked_stop_ = true;
+  if (wal) {
+    record_flushed_position(*wal);
+  } else {
+    spdlog::warn("PostgreSQL has not reported its last WAL position, so this member must catch up again");
+    ++state_.server.wal_loss_count;
+  }
+  return status;
+}
+
+void OrderExecutor::record_flushed_position(const WalState& wal) {
+  flushed_position_ = std::max(flushed_position_, {wal.timeline, std::max(wal.lsn, wal.received_lsn)});
+}
+
+void OrderExecutor::check_retained_wal() {
+  const WalPosition position = state_.server.position;
+  WalPosition expected = std::exchange(flushed_position_, position);
+  bool is_retained = has_replayed_flushed_wal(postgresql_.get_wal_path(), position, expected);
+  // The server can have flushed more between its last answer and its end.
+  if (std::exchange(has_unchecked_stop_, false) && is_retained) {
+    expected = find_wal_end(postgresql_.get_wal_path()).value_or(WalPosition());
+    is_retained = position >= expected;
+  }
+  if (is_retained) return;
+  spdlog::warn("its WAL ends at timeline {}, LSN {:X}, but had reached timeline {}, LSN {:X}; it must catch up again",
+               position.timeline, position.lsn, expected.timeline, expected.lsn);
+  ++state_.server.wal_loss_count;
+  ++state_.server.copy_number;  // Its pages can be ahead of its WAL, so it is verified again.
+}
+
 Status OrderExecutor::fence_server() {
   if (postgresql_.is_promoted() || !postgresql_.is_started()) {
     state_.server.is_running = false;
     callbacks_.report_state(state_);
-    FTA_TRY(postgresql_.kill_server());
+    FTA_TRY(stop_server());
     if (state_.order.kind == OrderKind::fence && postgresql_.needs_fallback_copy()) {
       spdlog::info("returning to the fallback copy, because its replacement is unfinished");
       ++state_.server.copy_number;
@@ -124,6 +159,7 @@ Status OrderExecutor::fence_server() {
     if (postgresql_.is_empty()) {
       state_.server.is_empty = true;
       state_.server.position = postgresql_.read_abandoned_position();
+      check_retained_wal();
       return {};
     }
     FTA_TRY(postgresql_.start_server());
@@ -139,6 +175,8 @@ Status OrderExecutor::fence_server() {
     if (wal.is_detached &&
         (wal.lsn >= wal.received_lsn || state_.server.position >= FTA_TRY(find_wal_end(postgresql_.get_wal_path())))) {
       failed_start_count_ = 0;  // Not earlier, because a server can answer queries just before its replay fails.
+      can_confirm_commits_ = false;
+      check_retained_wal();
       return {};
     }
     FTA_TRY(wait_for_progress(kUrgentIntervalS));
@@ -151,7 +189,7 @@ Status OrderExecutor::fence_server() {
 Status OrderExecutor::remove_unreached_timelines() {
   const int64_t timeline = state_.server.position.timeline;
   if (find_newest_timeline(postgresql_.get_wal_path()) <= timeline) return {};
-  FTA_TRY(postgresql_.kill_server());
+  FTA_TRY(stop_server());
   FTA_TRY(remove_timelines_after(postgresql_.get_wal_path(), timeline));
   return fence_server();
 }
@@ -159,7 +197,7 @@ Status OrderExecutor::remove_unreached_timelines() {
 // A clone or a rewind opens only after it has streamed some more WAL.
 Status OrderExecutor::finish_copy(const NodeConfig& source) {
   if (state_.server.is_running || !postgresql_.needs_more_wal()) return {};
-  FTA_TRY(postgresql_.kill_server());
+  FTA_TRY(stop_server());
   FTA_TRY(postgresql_.start_server(&source));
   return open_server();
 }
@@ -172,7 +210,7 @@ Status OrderExecutor::mirror_member() {
   for (const ElectionStatus& peer : runner_.update_election(std::mem_fn(&Election::list_live_peers))) {
     if (peer.name != source.name || peer.is_running) continue;
     spdlog::info("copying the WAL files of {}, whose PostgreSQL cannot start", source.name);
-    FTA_TRY(postgresql_.kill_server());
+    FTA_TRY(stop_server());
     const Status status = fetch_wal_files(members_, source, postgresql_.get_wal_path(), state_.server.position);
     FTA_TRY(fence_server());
     FTA_TRY(status);
@@ -228,6 +266,7 @@ Status OrderExecutor::follow_primary() {
     if (has_forked) FTA_TRY(rewind_copy(primary, *connection));
   }
   if (find_newest_timeline(postgresql_.get_wal_path()) != term) FTA_TRY(remove_unreached_timelines());
+  can_confirm_commits_ = true;
   FTA_TRY(postgresql_.set_upstream(primary, term));
   state_.is_unable_to_catch_up = false;
   report_progress(OrderProgress::done);
@@ -268,6 +307,7 @@ Status OrderExecutor::rewind_copy(const NodeConfig& source, catalog::Connection&
   // The WAL after the fork was never committed.
   const auto later_fork = std::ranges::upper_bound(history.forks, state_.server.position);
   const WalPosition fork = later_fork == history.forks.begin() ? WalPosition() : *std::prev(later_fork);
+  flushed_position_ = std::min(flushed_position_, fork);
   FTA_TRY(abandon_copy(fork));
   // A timeline that is no ancestor of the source's can have left its history before `fork`.
   const WalPosition shared_end = fork.timeline == timeline ? fork : WalPosition();
@@ -282,11 +322,15 @@ Status OrderExecutor::rewind_copy(const NodeConfig& source, catalog::Connection&
 // Makes the member count as empty until Postgresql::end_change.
 Status OrderExecutor::abandon_copy(WalPosition confirmed_bound) {
   confirmed_bound = std::max(confirmed_bound, postgresql_.read_abandoned_position());
-  FTA_TRY(postgresql_.kill_server());
+  FTA_TRY(stop_server());
   state_.server.is_running = false;
   FTA_TRY(protect_commits(confirmed_bound));
   failed_start_count_ = 0;
-  state_.server = {.copy_number = state_.server.copy_number + 1, .is_empty = true, .position = confirmed_bound};
+  state_.server = {.copy_number = state_.server.copy_number + 1,
+                   .wal_loss_count = state_.server.wal_loss_count,
+                   .is_empty = true,
+                   .position = confirmed_bound};
+  check_retained_wal();
   report_progress(OrderProgress::pending);
   FTA_TRY(postgresql_.save_abandoned_position(confirmed_bound));
   return postgresql_.begin_change();
@@ -309,11 +353,11 @@ Status OrderExecutor::protect_commits(const WalPosition& confirmed_bound) {
 }
 
 Status OrderExecutor::abandon_whole_copy() {
-  FTA_TRY(postgresql_.kill_server());
+  FTA_TRY(stop_server());
   if (postgresql_.needs_more_wal()) return abandon_copy({});
   // The last poll can be out of date, and the files can be damaged.
-  return abandon_copy(
-      std::max(state_.server.position, find_wal_end(postgresql_.get_wal_path()).value_or(WalPosition())));
+  return abandon_copy(std::max(
+      {state_.server.position, flushed_position_, find_wal_end(postgresql_.get_wal_path()).value_or(WalPosition())}));
 }
 
 Status OrderExecutor::run_copy_program(const std::vector<std::string>& arguments) {
@@ -321,7 +365,7 @@ Status OrderExecutor::run_copy_program(const std::vector<std::string>& arguments
   int wait_status = -1;
   while (::waitpid(pid, &wait_status, WNOHANG) == 0) {
     if (Status status = wait_for_progress(kStartIntervalS); !status) {
-      FTA_TRY(postgresql_.kill_server());
+      FTA_TRY(stop_server());
       return status;
     }
   }
@@ -339,6 +383,7 @@ Status OrderExecutor::lead_members() {
     spdlog::info("promoting from timeline {}, LSN {:X}", elected_position.timeline, elected_position.lsn);
     FTA_TRY(create_timeline_histories(postgresql_.get_wal_path(), elected_position.timeline, order.term));
     FTA_TRY(postgresql_.set_standbys(order.member_names, order.term));
+    can_confirm_commits_ = true;
     FTA_TRY(postgresql_.request_promotion());
   } else if (postgresql_.is_promoted()) {
     FTA_TRY(postgresql_.set_standbys(order.member_names, order.term));
@@ -360,7 +405,7 @@ Status OrderExecutor::lead_members() {
 
 // The one rule for a member that makes no progress: restart it, and if that does not help, clone the primary.
 Status OrderExecutor::recover_from_stall() {
-  FTA_TRY(postgresql_.kill_server());
+  FTA_TRY(stop_server());
   const bool was_running = std::exchange(state_.server.is_running, false);
   state_.is_unable_to_catch_up = true;
   const bool is_unfinished = postgresql_.needs_more_wal();
@@ -369,6 +414,7 @@ Status OrderExecutor::recover_from_stall() {
     state_.server.is_empty = is_unfinished;
     state_.server.position =
         is_unfinished ? postgresql_.read_abandoned_position() : FTA_TRY(find_wal_end(postgresql_.get_wal_path()));
+    check_retained_wal();
     report_progress(OrderProgress::done);
   }
   if (state_.order.kind != OrderKind::follow || postgresql_.is_empty()) return {};
@@ -393,6 +439,7 @@ Result<WalState> OrderExecutor::refresh_state() {
     }
     state_.server.is_empty = false;
     state_.server.position = {wal->timeline, wal->lsn};
+    if (can_confirm_commits_) record_flushed_position(*wal);
   }
   callbacks_.report_state(state_);
   return wal;

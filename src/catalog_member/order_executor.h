@@ -48,6 +48,7 @@ class OrderExecutor {
   Status monitor_server(const std::function<Result<bool>()>& is_fulfilled);
 
   Status open_server();
+  Status stop_server();
   Status fence_server();
   Status remove_unreached_timelines();
   Status rewind_copy(const NodeConfig& source, catalog::Connection& connection);
@@ -58,6 +59,10 @@ class OrderExecutor {
   Status protect_commits(const WalPosition& confirmed_bound);
   Status abandon_whole_copy();
   Status recover_from_stall();
+
+  // Rule 12. Precondition: the server confirms nothing, and state_ has the position that the member will report.
+  void check_retained_wal();
+  void record_flushed_position(const WalState& wal);
 
   Result<WalState> refresh_state();
   void report_progress(OrderProgress progress);
@@ -76,6 +81,9 @@ class OrderExecutor {
   int failed_start_count_ = 0;  // Of this copy, since its server last replayed all of its WAL.
   double next_sample_at_s_ = 0;
   int64_t promoted_term_ = 0;
+  WalPosition flushed_position_;      // Up to which the disk must have WAL.
+  bool can_confirm_commits_ = false;  // The server has led or followed since it was last fenced or stopped.
+  bool has_unchecked_stop_ = false;   // It was stopped in that state, after the last check_retained_wal.
 };
 
 }  // namespace fta::catalog_member

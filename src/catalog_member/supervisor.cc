@@ -142,7 +142,6 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
   } else if (path == "/force") {
     spdlog::warn("an operator allows an election without the absent members");
     runner_->update_election(std::mem_fn(&Election::force_quorum));
-    verifier_.ignore_absent_members();
   } else if (path == "/trust") {
     verifier_.trust_member(FTA_TRY(parse_json<std::string>(body)));
   } else if (path != "/state") {
@@ -198,6 +197,9 @@ void Supervisor::report_state(const ExecutorState& state) {
   if (server.is_empty || (copy_status == CopyStatus::behind && state.is_unable_to_catch_up))
     copy_status = CopyStatus::absent;
   verifier_.set_situation(copy_status, is_primary, is_primary || is_following);
+  if (!is_primary && !is_following && runner_->update_election(std::mem_fn(&Election::has_forced_member))) {
+    verifier_.ignore_absent_members();
+  }
 }
 
 MemberState Supervisor::get_member_state() {

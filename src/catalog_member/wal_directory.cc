@@ -37,12 +37,15 @@ Header read_header(std::string_view bytes, uint64_t offset) {
   return header;
 }
 
+uint64_t get_page_header_bytes(uint64_t page_lsn) {
+  return page_lsn % kSegmentBytes == 0 ? kLongPageHeaderBytes : sizeof(PageHeader);
+}
+
 // Returns the end of the last record that ends on the page, or 0. The rest of a recycled segment holds old records.
 uint64_t find_last_record_end(std::string_view segment, uint64_t page_lsn) {
   const auto align = [](uint64_t lsn) { return (lsn + 7) / 8 * 8; };
   const auto page = read_header<PageHeader>(segment, page_lsn % kSegmentBytes);
-  const uint64_t header_bytes = page_lsn % kSegmentBytes == 0 ? kLongPageHeaderBytes : sizeof(PageHeader);
-  uint64_t lsn = align(page_lsn + header_bytes + page.continuation_bytes);
+  uint64_t lsn = align(page_lsn + get_page_header_bytes(page_lsn) + page.continuation_bytes);
   if (page.address != page_lsn || lsn > page_lsn + kPageBytes) return 0;
   uint64_t previous_lsn = 0;
   while (true) {
@@ -170,6 +173,26 @@ Result<WalPosition> find_wal_end(const std::filesystem::path& wal_directory) {
     }
   }
   return make_error(ErrorCode::not_found, "{} has no WAL record", wal_directory.string());
+}
+
+bool has_replayed_flushed_wal(const std::filesystem::path& wal_directory, const WalPosition& position,
+                              const WalPosition& flushed) {
+  if (position.timeline < flushed.timeline) return false;
+  if (position.lsn >= flushed.lsn) return true;
+  if (flushed.lsn % kPageBytes != 0) return false;
+  const auto skip_page_header = [](uint64_t lsn) {
+    return lsn % kPageBytes == 0 ? lsn + get_page_header_bytes(lsn) : lsn;
+  };
+  std::string length_bytes(sizeof(uint32_t), '\0');
+  const auto segment = File::open(wal_directory / format_segment_name(position.timeline, position.lsn), O_RDONLY);
+  if (!segment || !segment->read_at(static_cast<int64_t>(skip_page_header(position.lsn) % kSegmentBytes), length_bytes))
+    return false;
+  // The next record is incomplete if it is longer than the flushed pages.
+  uint64_t flushed_bytes = 0;
+  for (uint64_t lsn = position.lsn; std::cmp_less(lsn, flushed.lsn); lsn += kPageBytes - lsn % kPageBytes) {
+    flushed_bytes += kPageBytes - skip_page_header(lsn) % kPageBytes;
+  }
+  return read_header<uint32_t>(length_bytes, 0) > flushed_bytes;
 }
 
 }  // namespace fta::catalog_member

@@ -25,4 +25,9 @@ Status remove_unreached_timelines(const std::filesystem::path& wal_directory);
 // Returns a position that no complete record exceeds. It is the end of the last one, unless garbage follows that.
 Result<WalPosition> find_wal_end(const std::filesystem::path& wal_directory);
 
+// True if a replay that has ended at `position` has reached every complete record before `flushed`. PostgreSQL flushes
+// and sends WAL up to the end of a record or of a page.
+bool has_replayed_flushed_wal(const std::filesystem::path& wal_directory, const WalPosition& position,
+                              const WalPosition& flushed);
+
 }  // namespace fta::catalog_member

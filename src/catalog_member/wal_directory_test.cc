@@ -45,6 +45,23 @@ TEST_F(WalDirectory, RemovesSegmentThatEndsBeforeTheFork) {
   EXPECT_FALSE(contains(kForkSegment) || contains(kHistory));
 }
 
+TEST_F(WalDirectory, OnlyAnIncompleteRecordMayRemainBeforeTheFlushedPosition) {
+  constexpr int64_t kStartLsn = 0x106000000;
+  constexpr uint32_t kFlushedRecordBytes = 192 + 8192 - 24;
+  const auto has_replayed = [&](uint32_t record_length, const WalPosition& flushed) {
+    std::string segment(3 * size_t{8192}, '\0');
+    std::memcpy(&segment[8000], &record_length, sizeof(record_length));
+    EXPECT_TRUE(replace_file(directory_ / kParentSegment, segment));
+    return has_replayed_flushed_wal(directory_, {3, kStartLsn + 8000}, flushed);
+  };
+  EXPECT_TRUE(has_replayed(0, {3, kStartLsn + 8000}));
+  EXPECT_FALSE(has_replayed(0, {4, kStartLsn + 8000}));
+  EXPECT_TRUE(has_replayed(kFlushedRecordBytes + 1, {3, kStartLsn + 16384}));
+  EXPECT_FALSE(has_replayed(kFlushedRecordBytes, {3, kStartLsn + 16384}));
+  EXPECT_FALSE(has_replayed(0, {3, kStartLsn + 16384}));
+  EXPECT_FALSE(has_replayed(kFlushedRecordBytes + 1, {3, kStartLsn + 16376}));
+}
+
 TEST_F(WalDirectory, KeepsSegmentThatReachesTheFork) {
   write_segment(kParentSegment, 3);
   write_segment(kForkSegment, 3);

@@ -3,6 +3,7 @@
 #include "catalog_member/members.h"
 #include "common/clock.h"
 #include "launcher/cluster.h"
+#include "node/context.h"
 
 namespace fta::launcher {
 namespace {
@@ -22,7 +23,46 @@ Status command_member(const std::filesystem::path& directory, const std::string&
   return run(members, *node);
 }
 
+// Returns the name of a running node of this cluster, or "". A node answers only once it has joined a catalog.
+std::string find_joined_node(const ClusterConfig& config, const http::Client& client) {
+  std::map<std::string, std::future<bool>> calls;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == Role::catalog || node.role == Role::backup) continue;
+    calls[node.name] = std::async(std::launch::async, [&] {
+      const auto response = client.send(
+          {.url = get_node_url(config, node) + "/healthz" + http::format_query({{"cluster_id", config.cluster_id}})});
+      return response && response->is_success();
+    });
+  }
+  for (auto& [name, has_answered] : calls) {
+    if (has_answered.get()) return name;
+  }
+  return "";
+}
+
 }  // namespace
+
+Status check_catalog_is_listed(const HostPlan& plan, const std::vector<NodeConfig>& previous_members,
+                               const auth::Secrets& secrets, bool updates_members) {
+  const Members members(plan.config, secrets);
+  const auto is_listed = [&](const std::string& name) { return members.find_node(name) != nullptr; };
+  if (std::ranges::none_of(plan.node_names, is_listed) ||
+      std::ranges::any_of(previous_members, is_listed, &NodeConfig::name)) {
+    return {};
+  }
+  std::string evidence = "--update-members changes an existing catalog";
+  if (!updates_members) {
+    const std::string node_name = find_joined_node(plan.config, members.get_client());
+    if (node_name.empty()) return {};
+    evidence = fmt::format("the running node {} has joined a catalog", node_name);
+  }
+  if (std::ranges::any_of(members.get_states(), [](const auto& entry) { return entry.second.term > 0; })) return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      "{}, but none of the inventory's members {} answers with one, so they could create a second catalog; "
+      "keep a majority of the current members in the inventory, and start them first",
+      evidence, fmt::join(members.get_sorted_names(), ", "));
+}
 
 Status check_retained_members(const ClusterConfig& config, const std::vector<NodeConfig>& previous_members,
                               const auth::Secrets& secrets) {
@@ -65,7 +105,6 @@ Status switch_primary(const std::filesystem::path& directory, const std::string&
 Status force_promotion(const std::filesystem::path& directory, const std::string& name) {
   return command_member(directory, name, [&](const Members& members, const NodeConfig& node) -> Status {
     FTA_TRY(members.call<MemberState>(node, "/force"));
-    members.call_all<MemberState>("/force");
     return {};
   });
 }

@@ -5,6 +5,7 @@
 
 #include "auth/secrets.h"
 #include "common/config.h"
+#include "launcher/config_files.h"
 
 namespace fta::launcher {
 
@@ -12,6 +13,11 @@ namespace fta::launcher {
 // `previous_members`.
 Status check_retained_members(const ClusterConfig& config, const std::vector<NodeConfig>& previous_members,
                               const auth::Secrets& secrets);
+
+// Fails if the cluster has a catalog that none of the listed members runs, so that this machine's member could help to
+// create a second one. It asks the listed members and nodes, unless one of `previous_members` is listed.
+Status check_catalog_is_listed(const HostPlan& plan, const std::vector<NodeConfig>& previous_members,
+                               const auth::Secrets& secrets, bool updates_members);
 
 // Makes `name` the primary, and returns once it has committed. Fails with the reason if it may not lead.
 Status switch_primary(const std::filesystem::path& directory, const std::string& name);

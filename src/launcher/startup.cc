@@ -324,7 +324,9 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
   plan.config.catalog_password = secrets.catalog_password;
   if (!is_local) {
     const ClusterConfig previous = read_cluster_config(plan.directory).value_or(ClusterConfig());
-    FTA_TRY(check_retained_members(plan.config, select_nodes(previous.nodes, Role::catalog), secrets));
+    const std::vector<NodeConfig> previous_members = select_nodes(previous.nodes, Role::catalog);
+    FTA_TRY(check_retained_members(plan.config, previous_members, secrets));
+    FTA_TRY(check_catalog_is_listed(plan, previous_members, secrets, options.updates_members));
   }
   const auto ports = is_local ? FTA_TRY(assign_ports(plan)) : nullptr;
   // The nodes that are down must start even while an edit waits for this machine's restart.

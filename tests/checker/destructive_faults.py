@@ -17,6 +17,7 @@ from simulated_cluster import LIBRARIES, NODE_HOSTS, SimulatedCluster
 from storage import flip_bit, list_replica_paths, restore_snapshot, take_snapshot
 from tape_truncation import OLD_COPY_SCOPES, restore_copy_after_truncations
 from unmounted_disks import DISK_ROLES, start_without_disks
+from wal_damage import zero_wal_page
 
 # Transient faults continue during a repair.
 REPAIR_TIMEOUT_S = 150
@@ -160,4 +161,5 @@ def list_destructive_faults(cluster: Cluster) -> dict[str, Callable[[Injector, r
         faults |= {f"damaged_catalog_{structure}": functools.partial(damage_stopped_member, structure)
                    for structure in STRUCTURES}
         faults["damaged_catalog_running"] = change_byte_under_member
+        faults["zeroed_wal_catalog"] = zero_wal_page
     return faults

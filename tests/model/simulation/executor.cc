@@ -65,9 +65,23 @@ std::optional<double> Executor::execute_step(const catalog_member::Election& ele
   return {};
 }
 
+void Executor::stop_server() {
+  if (std::exchange(can_confirm_commits_, false)) {
+    if (server_.is_answering()) flushed_position_ = get_end_position(server_.wal);
+    if (!server_.is_answering()) ++state_.wal_loss_count;
+  }
+  server_.kill_process();
+}
+
+void Executor::check_retained_wal() {
+  if (std::exchange(flushed_position_, state_.position) <= state_.position) return;
+  ++state_.wal_loss_count;
+  ++state_.copy_number;
+}
+
 double Executor::fence_server() {
   if (server_.is_primary() || !server_.is_started()) {
-    server_.kill_process();
+    stop_server();
     state_.is_running = false;
     if (server_.wal.empty() && !previous_copy_.fallback.empty() && order_.kind == OrderKind::fence) {
       ++state_.copy_number;
@@ -80,12 +94,15 @@ double Executor::fence_server() {
     }
     state_.is_empty = true;
     state_.position = previous_copy_.position;
+    check_retained_wal();
     phase_ = Phase::fenced;
   } else if (server_.is_answering() && server_.has_upstream()) {
     server_.set_upstream(nullptr, 0);
   } else {
     refresh_state();
     if (!state_.is_running) return kStartS;
+    can_confirm_commits_ = false;
+    check_retained_wal();
     phase_ = Phase::fenced;
   }
   return kQueryS;
@@ -105,14 +122,20 @@ double Executor::connect_upstream() {
   }
   if (upstream_timeline != order_.term) return fail_order();
   if (!can_stream) return abandon_copy(state_.is_empty ? state_.position : find_fork(upstream_->wal, state_.position));
+  can_confirm_commits_ = true;
   server_.set_upstream(upstream_, order_.term);
   is_unable_to_catch_up_ = false;
   return finish_order();
 }
 
 double Executor::abandon_copy(WalPosition position) {
-  server_.kill_process();
-  state_ = {.order_id = order_.id, .copy_number = state_.copy_number + 1, .is_empty = true, .position = position};
+  stop_server();
+  flushed_position_ = position;
+  state_ = {.order_id = order_.id,
+            .copy_number = state_.copy_number + 1,
+            .wal_loss_count = state_.wal_loss_count,
+            .is_empty = true,
+            .position = position};
   is_damaged_ = false;
   phase_ = Phase::abandoning;
   return kQueryS;
@@ -121,6 +144,7 @@ double Executor::abandon_copy(WalPosition position) {
 double Executor::lead_members() {
   if (server_.is_started() && !server_.is_answering()) return kStartS;
   if (std::exchange(promoted_term_, order_.term) != order_.term && server_.is_started()) {
+    can_confirm_commits_ = true;
     server_.promote_standby(order_.term, order_.member_names);
     return kPromotionS;
   }

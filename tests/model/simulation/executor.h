@@ -33,6 +33,8 @@ class Executor {
   enum class Phase { fencing, fenced, abandoning, copying, promoting, monitoring };
 
   double fence_server();
+  void stop_server();
+  void check_retained_wal();
   double connect_upstream();
   double abandon_copy(catalog_member::WalPosition position);
   double lead_members();
@@ -50,6 +52,8 @@ class Executor {
   bool is_unable_to_catch_up_ = false;
   bool is_damaged_ = false;
   int64_t promoted_term_ = 0;
+  catalog_member::WalPosition flushed_position_;
+  bool can_confirm_commits_ = false;
 };
 
 }  // namespace fta::election_simulation

@@ -22,9 +22,9 @@ void Member::start_supervisor() {
   DurableState state = saved_state_;
   if (state.members.term == 0) state.members.names = configured_names;
   const auto incarnation = static_cast<int64_t>(1 + environment_.draw_index(size_t{1} << 62));
-  supervisor_ = std::make_unique<Supervisor>(Supervisor{Election(name_, incarnation, state, kElectionTimeoutS),
-                                                        Executor(server_, previous_copy_, history_),
-                                                        history_.get_last_commits()});
+  supervisor_ = std::make_unique<Supervisor>(
+      Supervisor{Election(name_, incarnation, state, kElectionTimeoutS, configured_names),
+                 Executor(server_, previous_copy_, history_), history_.get_last_commits()});
   run_timer();
 }
 
@@ -214,7 +214,8 @@ bool Member::has_witness() const {
     if (name == name_) continue;
     const bool is_reachable = other.is_up() && environment_.can_connect(name_, name);
     if (is_reachable && other.supervisor_->is_comparable) return true;
-    is_sole_copy &= is_reachable && (other.status_.is_empty || other.supervisor_->executor.is_unable_to_catch_up());
+    is_sole_copy &= is_reachable ? other.status_.is_empty || other.supervisor_->executor.is_unable_to_catch_up()
+                                 : supervisor_->election.has_forced_member();
   }
   return is_sole_copy;
 }

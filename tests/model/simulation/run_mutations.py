@@ -27,9 +27,14 @@ MUTATIONS = {
     "ignore_positions": ("return report.position > server_.position;", "return false;"),
     "change_without_majority": ("if (holders.size() < get_majority()) return;", ""),
     "keep_stuck_candidate": ("!is_stuck &&", ""),
+    "stay_caught_up_after_wal_loss": ("if (has_lost_wal) is_caught_up_ = false;", ""),
+    "force_without_named_member": ("std::ranges::any_of(members, &ElectionStatus::is_forced)", "has_forced_member()"),
+    "ignore_grown_inventory": ("state_.members.names.size() < 3;", "false;"),
     # These change the model of the executor.
     "keep_no_fallback": ("if (election.is_held_by_others(state_.position))", ""),
     "forget_abandoned_position": ("state_.position = previous_copy_.position;", "state_.position = {};"),
+    "trust_crashed_server": ("if (!server_.is_answering()) ++state_.wal_loss_count;", ""),
+    "ignore_shorter_wal": ("++state_.wal_loss_count; ++state_.copy_number;", ""),
     "copy_from_standby": ("|| !upstream_->is_primary()", ""),
 }
 # These are applied too. The fallback copy masks the loss of the abandoned position.

@@ -13,7 +13,7 @@ using catalog_member::ElectionRole;
 using catalog_member::ElectionStatus;
 
 constexpr std::array<size_t, 10> kMemberCounts = {1, 2, 3, 3, 3, 3, 4, 5, 5, 5};
-constexpr size_t kMinChangedListSize = 3;  // A change from or to a shorter list does not tolerate an old disk.
+constexpr size_t kMinChangedListSize = 3;  // A shorter list tolerates no old disk while it changes.
 constexpr size_t kMaxListSize = 5;
 constexpr size_t kMaxMachineCount = 7;
 constexpr double kRecoveryTimeoutS = 90;  // Election timeouts can have grown to 9.6 s.
@@ -46,6 +46,8 @@ class Schedule {
   void run_faults();
   void check_recovery();
   void check_failover();
+  void check_forced_promotion();
+  void wait_for_commit(const char* expectation);
   void wait_until(const char* expectation, const std::function<bool()>& is_met);
 
   void schedule_faults(double mean_interval_s);
@@ -56,6 +58,7 @@ class Schedule {
   void restart_all_members(Member&);
   void restore_old_disk(Member& member);
   void erase_disk(Member& member) { replace_disk(member, Disk()); }
+  void damage_wal(Member& member);
   void damage_copy(Member& member) { member.damage_copy(); }
   void crash_server(Member& member) { member.get_server().kill_process(); }
   void pause_member(Member& member);
@@ -70,6 +73,7 @@ class Schedule {
   void request_rival_switchovers(Member& member);
   void change_inventory(Member& member);
 
+  bool can_lose_data(const Member& member);
   void replace_disk(Member& member, const Disk& disk);
   void cut_links(const std::function<bool(const std::string&, const std::string&)>& is_cut);
   std::string add_machine();
@@ -85,6 +89,8 @@ class Schedule {
   std::vector<std::string> inventory_;
   std::map<std::string, std::vector<Disk>> snapshots_;
   const Member* old_member_ = nullptr;  // It has had an old or empty disk, and has not caught up since.
+  int64_t damaged_incarnation_ = 0;     // It claims to have caught up until its executor notices the damage.
+  bool is_growing_ = false;             // From a list that is too short to tolerate an old disk.
   std::vector<Fault> faults_;           // Empty outside the first phase.
   Trigger is_trigger_ = nullptr;
   double trigger_probability_ = 0;  // That such a change causes faults at once.
@@ -123,6 +129,7 @@ void Schedule::run_faults() {
                                {"old disk", &Schedule::restore_old_disk},
                                {"empty disk", &Schedule::erase_disk},
                                {"damaged copy", &Schedule::damage_copy},
+                               {"damaged WAL", &Schedule::damage_wal},
                                {"server crash", &Schedule::crash_server},
                                {"pause", &Schedule::pause_member},
                                {"isolation", &Schedule::isolate_member},
@@ -172,6 +179,7 @@ void Schedule::check_recovery() {
 
 void Schedule::check_failover() {
   if (inventory_.size() < 3 || !has_converged()) return;
+  if (environment_.draw_boolean(0.2)) return check_forced_promotion();
   for (size_t index = 0; index < (inventory_.size() - 1) / 2; ++index) {
     Member& member = index == 0 ? *find_primary() : members_.at(inventory_[environment_.draw_index(inventory_.size())]);
     const size_t kind = environment_.draw_index(index == 0 ? 4 : 5);
@@ -182,8 +190,34 @@ void Schedule::check_failover() {
     if (kind == 2 || kind == 3) member.get_server().pause_for(kForeverS);
     if (kind == 4) member.is_disk_full = true;
   }
+  wait_for_commit("a commit without the failed minority");
+}
+
+void Schedule::check_forced_promotion() {
+  ++counts_["forced promotions"];
+  Member& named = *find_primary();
+  std::vector<std::string> others = inventory_;
+  std::erase(others, named.get_name());
+  const size_t stale_count = others.size() / 2;
+  for (size_t index = 0; index < stale_count; ++index) members_.at(others[index]).crash_machine();
+  wait_for_commit("a commit without the stale members");
+  for (const std::string& name : inventory_) members_.at(name).crash_machine();
+  promise_monitor_.forget_votes(others[stale_count]);
+  members_.at(others[stale_count]).replace_disk(Disk());
+
+  named.start_supervisor();
+  named.post_input(0, [](Election& election) { election.force_quorum(); });
+  environment_.run_events(kPollIntervalS / 10);
+  named.get_server().pause_for(environment_.draw_log_uniform(0.1, 10));  // Its crash recovery.
+  // These are a majority with `named`, and one more is a majority without it.
+  others.resize(inventory_.size() / 2 + environment_.draw_index(2));
+  for (const std::string& name : others) restart_member(members_.at(name));
+  wait_for_commit("a forced promotion");
+}
+
+void Schedule::wait_for_commit(const char* expectation) {
   const int64_t record_id = history_.get_newest_record_id();
-  wait_until("a commit without the failed minority", [&] { return history_.get_newest_committed_id() > record_id; });
+  wait_until(expectation, [&] { return history_.get_newest_committed_id() > record_id; });
 }
 
 void Schedule::wait_until(const char* expectation, const std::function<bool()>& is_met) {
@@ -209,7 +243,8 @@ void Schedule::schedule_faults(double mean_interval_s) {
 void Schedule::handle_change(Member& member, const ElectionStatus& previous) {
   const ElectionStatus& status = member.get_status();
   promise_monitor_.check_change(previous, status);
-  if (&member == old_member_ && status.is_caught_up) old_member_ = nullptr;
+  if (&member == old_member_ && status.is_caught_up && status.incarnation != damaged_incarnation_)
+    old_member_ = nullptr;
   std::vector<Disk>& snapshots = snapshots_[member.get_name()];
   if (snapshots.empty() || environment_.draw_boolean(0.5)) snapshots.push_back(member.copy_disk());
   if (faults_.empty() || !is_trigger_(previous, status) || !environment_.draw_boolean(trigger_probability_)) return;
@@ -244,8 +279,27 @@ void Schedule::restore_old_disk(Member& member) {
   replace_disk(member, snapshots[snapshots.size() - age]);
 }
 
+// The supervisor keeps running, and the server's next replay ends early.
+void Schedule::damage_wal(Member& member) {
+  member.get_server().on_next_kill = [this, &member] {
+    Wal& wal = member.get_server().wal;
+    if (faults_.empty() || wal.size() < 2 || !can_lose_data(member)) return;
+    ++counts_["truncated WALs"];
+    old_member_ = &member;
+    damaged_incarnation_ = member.get_status().incarnation;
+    wal.resize(wal.size() -
+               static_cast<size_t>(environment_.draw_log_uniform(1, static_cast<double>(wal.size()) - 0.01)));
+    environment_.trace_event("{} keeps {} records", member.get_name(), wal.size());
+  };
+}
+
+bool Schedule::can_lose_data(const Member& member) {
+  is_growing_ = is_growing_ && !has_converged();
+  return members_.size() > 1 && !is_growing_ && (!old_member_ || old_member_ == &member);
+}
+
 void Schedule::replace_disk(Member& member, const Disk& disk) {
-  if (members_.size() == 1 || (old_member_ && old_member_ != &member)) return;
+  if (!can_lose_data(member)) return;
   ++counts_["replaced disks"];
   old_member_ = &member;
   promise_monitor_.forget_votes(member.get_name());
@@ -325,11 +379,14 @@ void Schedule::request_rival_switchovers(Member& member) {
 void Schedule::change_inventory(Member& member) {
   const Member* primary = find_primary();
   if (!primary || primary->get_status().members.names != inventory_ || history_.get_newest_committed_id() == 0 ||
-      inventory_.size() < kMinChangedListSize || members_.size() >= kMaxMachineCount) {
+      (inventory_.size() < kMinChangedListSize && old_member_) || members_.size() >= kMaxMachineCount) {
     return;
   }
+  const bool is_short = inventory_.size() < kMinChangedListSize;
+  is_growing_ |= is_short;
+  counts_["inventories grown from one or two members"] += is_short ? 1 : 0;
   const std::vector<std::string> previous_inventory = inventory_;
-  if (environment_.draw_boolean(0.7)) std::erase(inventory_, member.get_name());
+  if (!is_short && environment_.draw_boolean(0.7)) std::erase(inventory_, member.get_name());
   if (inventory_.size() > kMinChangedListSize && environment_.draw_boolean(0.4))
     std::erase(inventory_, draw_member().get_name());
   while (inventory_.size() < kMinChangedListSize ||

@@ -15,7 +15,8 @@ struct ScheduleResult {
 // Checks safety throughout these phases:
 // 1. Random faults, with at most one old or empty disk that has not caught up.
 // 2. The faults end. All members must catch up under the requested member list, and then keep their primary.
-// 3. A minority fails for good. The others must commit again.
+// 3. A minority fails for good. The others must commit again. Or only the primary's disk keeps the last commits, and an
+//    operator forces its promotion while the members start.
 ScheduleResult run_schedule(uint64_t seed, bool is_tracing);
 
 }  // namespace fta::election_simulation

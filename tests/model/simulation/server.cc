@@ -15,6 +15,7 @@ void Server::kill_process() {
   upstream_ = nullptr;
   primary_term_ = 0;
   on_probe_commit_ = nullptr;
+  if (on_next_kill) std::exchange(on_next_kill, nullptr)();
 }
 
 void Server::set_upstream(Server* upstream, int64_t term) {

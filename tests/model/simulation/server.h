@@ -32,7 +32,8 @@ class Server {
     return other.is_answering() && environment_.can_connect(name_, other.name_);
   }
 
-  Wal wal;  // What it has flushed.
+  Wal wal;                             // What it has flushed.
+  std::function<void()> on_next_kill;  // Damage to the WAL files shows only when they are replayed.
 
  private:
   void receive_wal();

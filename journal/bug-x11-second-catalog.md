@@ -1,0 +1,15 @@
+# X11: an inventory without a current member created a second catalog
+
+**Found by** the project's own analysis of member changes, and reproduced by an independent black-box test of recovery, run by a model.
+
+**Symptom.** `up` on three new machines exited with 0, and their members created an empty catalog.
+
+**Cause.** `up` asked only the listed members and the machine's previous ones, and none of them knew the catalog.
+
+**Fix.** A node answers `/healthz` only after it has joined a catalog, and `--update-members` presumes one. On either evidence, `up` starts
+a new member only if a listed member answers with a catalog. With every node stopped, plain `up` on new machines has the same inputs as a first
+installation; the nodes then refuse the empty catalog as older than what they have seen (R7).
+
+**Cost.** The first `up` of a member's machine takes up to 1.4 s longer if other machines do not answer.
+
+**Test.** `test_inventory_that_names_no_current_member_is_refused`.

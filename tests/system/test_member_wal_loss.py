@@ -1,0 +1,88 @@
+"""A member's disk loses confirmed WAL while its supervisor runs."""
+
+import os
+import shutil
+import signal
+import time
+
+import pytest
+
+from catalog_harness import signal_processes
+from harness import wait_until
+
+PAGE_BYTES = 8192
+SERVER_OPEN_MESSAGE = "ready to accept read-only connections"
+ELECTION_S = 3  # Longer than an election among the running members takes.
+
+
+def stop_wal_sender(catalog, standby):
+    """`standby` remains caught up, but receives no more WAL."""
+    (pid,), = catalog.query_catalog("SELECT active_pid FROM pg_replication_slots WHERE slot_name = %s",
+                                    standby.replace("-", "_"))
+    os.kill(pid, signal.SIGSTOP)
+
+
+def commit_on_new_page(catalog, primary):
+    """Returns the segment name and the offset of a WAL page that begins after this call and precedes a commit."""
+    catalog.query_catalog("SELECT pg_logical_emit_message(true, '', repeat('x', %s))", PAGE_BYTES, name=primary)
+    (segment_name, offset), = catalog.query_catalog(
+        "SELECT * FROM pg_walfile_name_offset(pg_current_wal_flush_lsn())", name=primary)
+    catalog.insert_rows(5, primary)
+    return segment_name, offset - offset % PAGE_BYTES
+
+
+def zero_wal(catalog, name, segment_name, offset, byte_count=None):
+    with open(catalog.get_data_directory(name) / "postgresql/pg_wal" / segment_name, "r+b") as segment:
+        remaining_bytes = segment.seek(0, os.SEEK_END) - offset
+        os.pwrite(segment.fileno(), bytes(byte_count or remaining_bytes), offset)
+
+
+def count_server_starts(catalog, name):
+    return catalog.read_log(name).count(SERVER_OPEN_MESSAGE)
+
+
+def check_election_waits_for_holder(catalog, damaged, start_count, holder):
+    wait_until(lambda: count_server_starts(catalog, damaged) > start_count, description="the restart of PostgreSQL")
+    time.sleep(ELECTION_S)
+    catalog.start(holder)
+    catalog.check_recovery()
+
+
+@pytest.mark.parametrize("damage", ["zeroed_page", "old_disk"])
+def test_resigned_primary_that_has_lost_wal_does_not_elect_with_a_stale_standby(catalog, damage):
+    primary, holder, stale = catalog.get_roles()
+    data_directory = catalog.get_data_directory(primary) / "postgresql"
+    if damage == "old_disk":
+        catalog.copy_disk(primary)
+        catalog.make_primary(primary)
+        catalog.wait_until_redundant()
+    start_count = count_server_starts(catalog, primary)
+    stop_wal_sender(catalog, stale)
+    page = commit_on_new_page(catalog, primary)
+    commit_on_new_page(catalog, primary)
+    if damage == "zeroed_page":
+        zero_wal(catalog, primary, *page, PAGE_BYTES)
+    else:
+        old_directory = catalog.directory / f"{primary}.copy/postgresql"
+        for path in [old_directory, *old_directory.rglob("*")]:
+            shutil.chown(path, data_directory.owner())
+        data_directory.rename(data_directory.with_name("hidden"))
+        old_directory.rename(data_directory)
+    catalog.kill(holder)
+    check_election_waits_for_holder(catalog, primary, start_count, holder)
+
+
+def test_standby_whose_server_crashes_and_loses_its_last_wal_does_not_elect_with_a_stale_standby(catalog):
+    """Its supervisor has never seen the lost WAL, and the files show no gap."""
+    primary, damaged, stale = catalog.get_roles()
+    start_count = count_server_starts(catalog, damaged)
+    stop_wal_sender(catalog, stale)
+    signal_processes(catalog, [damaged], "run-catalog-member", signal.SIGSTOP)
+    page = commit_on_new_page(catalog, primary)
+    catalog.pause(damaged)
+    catalog.kill(primary)
+    for title in ("postgres: ", "postgres -D"):
+        signal_processes(catalog, [damaged], title, signal.SIGKILL)
+    zero_wal(catalog, damaged, *page)
+    catalog.resume(damaged)
+    check_election_waits_for_holder(catalog, damaged, start_count, primary)
