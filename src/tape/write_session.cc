@@ -45,7 +45,14 @@ class WriteSession {
 
  private:
   Status move_to_end() {
-    FTA_TRY(discard_tail());
+    FTA_TRY(drive_.locate(batch_.end_position));
+    if (FTA_TRY(drive_.get_device().get_end_of_data()) > batch_.end_position) {
+      // The checks and the locate can take minutes, in which the tape can be disabled or disputed.
+      if (FTA_TRY(mount_.call_blocking_drive(catalog::BeginMount{mount_.order.mount_id})).tape.is_disputed) {
+        return make_error(ErrorCode::fenced, "the records of tape {} are disputed", mount_.order.tape_name);
+      }
+      FTA_TRY(discard_tail());
+    }
     if (batch_.end_position > 0) return {};
     FTA_FAULT_POINT("relabel.before_write");
     mark_unflushed();

@@ -83,11 +83,13 @@ DECLARE
   mount mounts;
   tape described_tapes;
 BEGIN
-  UPDATE mounts SET has_begun = true WHERE has_key(mount_id, (request->>'mount_id')::bigint) RETURNING * INTO mount;
+  SELECT * INTO mount FROM mounts WHERE has_key(mount_id, (request->>'mount_id')::bigint) FOR UPDATE;
   PERFORM lock_tapes(ARRAY[mount.tape_id]);
   IF mount.kind IN ('write', 'erase') THEN PERFORM check_tape_agreement(ARRAY[mount.tape_id]); END IF;
   SELECT * INTO tape FROM described_tapes WHERE has_key(tape_id, mount.tape_id);
   IF NOT FOUND THEN RETURN make_fenced_error('mount'); END IF;
+  IF tape.is_disabled THEN RETURN make_error('fenced', format('tape %s is disabled', tape.name)); END IF;
+  UPDATE mounts SET has_begun = true WHERE has_key(mount_id, mount.mount_id);
   RETURN jsonb_build_object('tape', tape, 'last_file_id', tape.last_file_id);
 END $$;
 
