@@ -84,8 +84,9 @@ struct SchedulerView {
   std::vector<std::string>
       over_budget_users;                // Sorted. Their recalls wait, like those of ApplyDecisions::blocked_users.
   bool omits_unchanged_drives = false;  // If true, the set of drives is that of last_tick.
+  double uptime_s = 0;                  // The service time: get_service_time in SQL.
   FTA_FIELDS(SchedulerView, omits_unchanged_drives, tick, is_snapshot, now_s, drives, tapes, queues, purge_lag_s, pools,
-             over_budget_users)
+             over_budget_users, uptime_s)
 };
 
 // Folds the writers' deltas into the summaries. Returns a snapshot unless `last_tick` is the latest tick. Call it
@@ -104,7 +105,11 @@ struct MountDecision {
   TapeId tape_id;
   MountKind kind = MountKind::read;
   bool is_repack = false;  // A write mount claims only from repack_archive if set, and otherwise only from archive.
-  FTA_FIELDS(MountDecision, drive_id, tape_id, kind, is_repack)
+  // The preconditions of a write or erase mount: the tape still has this generation, and if deleted files follow its
+  // end of data, its last purge is at least grace_period_s of service time ago.
+  int64_t generation = 0;
+  double grace_period_s = 0;
+  FTA_FIELDS(MountDecision, drive_id, tape_id, kind, is_repack, generation, grace_period_s)
 };
 
 constexpr int kUnreadableCost = 1000;  // The read_cost of a library with no usable drive: get_unreadable_cost in SQL.

@@ -56,11 +56,17 @@ struct TapeInfo {
   std::optional<double> prefix_delete_at_s;  // The oldest delete before repack_position, which needs another repack.
   std::optional<double> last_purge_at_s;     // When a deleted file's copy last became dead bytes.
   bool is_retired = false;                   // It stays full, even as scratch.
+  // The service times (get_service_time in SQL) of last_purge_at_s, oldest_delete_at_s and tail_since_s. The grace
+  // period uses these, so that no clock step shortens it. The first is unset once the deleted files are erased.
+  std::optional<double> last_purge_uptime_s;
+  std::optional<double> oldest_delete_uptime_s;
+  std::optional<double> tail_since_uptime_s;
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths,
              past_end_positions, end_position, live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes,
              is_scratch, is_full, is_repacking, is_disabled, is_disputed, intact_length, oldest_delete_at_s,
              tail_since_s, retry_at_s, failed_drive_id, verified_at_s, verify_position, first_dead_position,
-             repack_position, prefix_delete_at_s, last_purge_at_s, is_retired)
+             repack_position, prefix_delete_at_s, last_purge_at_s, is_retired, last_purge_uptime_s,
+             oldest_delete_uptime_s, tail_since_uptime_s)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };
@@ -121,7 +127,8 @@ struct MountedTape {
   FTA_FIELDS(MountedTape, tape, last_file_id)
 };
 
-// Precondition: the caller holds the cartridge's lock (R6). Validates the mount and reads the end of data.
+// Precondition: the caller holds the cartridge's lock (R6). Validates the mount and reads the end of data. A drive
+// repeats it just before it erases a tail. Errors: fenced, also if the tape is disabled.
 struct BeginMount {
   FTA_OPERATION(begin_mount, batched, MountedTape)
   static constexpr Durability kDurability = Durability::deferred;

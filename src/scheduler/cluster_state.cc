@@ -93,6 +93,7 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
   const double rate_weight = view.is_snapshot ? 0 : 1 / window_s;
   advance_write_times(elapsed_s);
   now_s = view.now_s;
+  uptime_s = view.uptime_s;
   purge_lag_s = view.purge_lag_s;
   over_budget_users = std::move(view.over_budget_users);
   for (auto& [pool_id, pool] : pools) pool.ingest_bytes_per_s *= decay;
@@ -141,6 +142,7 @@ void ClusterState::advance_expected_drives(double elapsed_s) {
       std::exp(-elapsed_s / std::max(model.cycle_s, kOutageWindowFraction * settings.reclaim_deadline_s));
   for (const auto& [library_id, library] : libraries) {
     const auto [entry, is_new] = expected_drive_counts.try_emplace(library_id, library.drive_count);
+    if (is_new || library.usable_drive_count > 0) last_usable_uptimes_s[library_id] = uptime_s;
     if (!is_new)
       entry->second = library.usable_drive_count + decay * std::max(0.0, entry->second - library.usable_drive_count);
   }
@@ -175,6 +177,8 @@ void ClusterState::apply_tape(const catalog::TapeInfo& info, double rate_weight)
     pool.write_times.nominal_s += model.get_transfer_s(info.end_position - tape.end_position);
   }
   static_cast<catalog::TapeInfo&>(tape) = info;
+  // During a rolling upgrade the catalog can lack the service times. No grace period ends until it has them.
+  if (uptime_s == 0 && tape.last_purge_at_s) tape.last_purge_uptime_s = 0;
   set_membership(repacking_tape_ids, tape.tape_id, tape.is_repacking);
   set_membership(restricted_tape_ids, tape.tape_id, tape.is_disabled || tape.retry_at_s);
 }

@@ -105,6 +105,7 @@ class ClusterState {
   const Tuning tuning;
   const DriveModel model;
   double now_s = 0;
+  double uptime_s = 0;  // See catalog::SchedulerView.
   double purge_lag_s = 0;
   BufferState buffer;
   int usable_drive_count = 0;
@@ -118,6 +119,8 @@ class ClusterState {
   std::map<LibraryId, LibraryState> libraries;
   // The usable drives, plus those that failed recently: an outage counts as permanent only as it lasts.
   std::map<LibraryId, double> expected_drive_counts;
+  // When each library last had a usable drive, or was first seen by this leader.
+  std::map<LibraryId, double> last_usable_uptimes_s;
   std::map<TapeId, std::vector<QueueSummary>> recall_queues;  // One summary per user.
   std::map<std::string, int64_t> pinned_bytes;                // By user.
   std::vector<std::string> over_budget_users;                 // Sorted.

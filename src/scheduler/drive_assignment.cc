@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "scheduler/grace_period.h"
 #include "scheduler/write_demands.h"
 
 namespace fta::scheduler {
@@ -124,6 +125,7 @@ class DriveAssigner {
       // The drives of a library share its machine's link, so each library gets one write mount before any gets two.
       if (demand.is_only_writer || pool.library_ids.size() > 1) {
         for (const TapeState* tape : tapes) {
+          if (get_grace_left_s(state_, *tape) > 0) continue;
           if (!writing_library_ids_.contains(tape->library_id) && !is_served(tape) && try_mount(demand, *tape)) return;
         }
       }
@@ -166,8 +168,11 @@ class DriveAssigner {
     if (drive == drives.rend()) return false;
     const bool only_unloads = is_deferred && demand.priority < kGuaranteedPriority;
     const MountKind kind = only_unloads || has_failed(*drive) ? MountKind::unload : demand.kind;
+    // list_write_tapes offers a tape in its grace period only if the pool has no other.
+    const bool waives_grace_period = kind == MountKind::write && get_grace_left_s(state_, tape) > 0;
     assignment_.mounts.push_back({(*drive)->drive_id, only_unloads ? (*drive)->loaded_tape_id : tape.tape_id, kind,
-                                  kind == MountKind::write && demand.is_repack});
+                                  kind == MountKind::write && demand.is_repack, tape.generation,
+                                  waives_grace_period ? 0 : get_grace_period_s(state_, tape)});
     drives.erase(std::next(drive).base());
     record_mount(demand, tape);
     return true;

@@ -512,14 +512,14 @@ TEST_F(PolicyTest, ErasesAfterTheGracePeriodOrForAnOlderDelete) {
   add_drives(1);
   catalog::TapeInfo& tape = add_scratch_tapes(5);
   tape.dead_bytes = 1;
-  tape.oldest_delete_at_s = tape.last_purge_at_s = view.now_s;
-  view.now_s += settings.reclaim_deadline_s / 12 - 1;
+  tape.oldest_delete_uptime_s = tape.last_purge_uptime_s = view.uptime_s;
+  view.uptime_s += settings.reclaim_deadline_s / 12 - 1;
   EXPECT_THAT(decide_tapes(MountKind::erase), IsEmpty());
-  view.now_s += 2;
+  view.uptime_s += 2;
   EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));
-  tape.last_purge_at_s = view.now_s;
+  tape.last_purge_uptime_s = view.uptime_s;
   EXPECT_THAT(decide_tapes(MountKind::erase), IsEmpty());
-  tape.oldest_delete_at_s = view.now_s - 0.7 * settings.reclaim_deadline_s;
+  tape.oldest_delete_uptime_s = view.uptime_s - 0.7 * settings.reclaim_deadline_s;
   EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));
 }
 

@@ -7,7 +7,6 @@ namespace {
 
 constexpr double kMaxUrgency = 3;
 constexpr double kRepackCycles = 3;  // The mounts of the read, the rewrite and the erase follow each other.
-constexpr double kEraseCycles = 2;   // Includes the wait for a drive.
 constexpr double kResidenceCycles = 0.9;
 // Repack gets this multiple of the drives that users leave, because it passes their recent requests.
 constexpr double kUnusedDriveFactor = 1.2;
@@ -15,8 +14,6 @@ constexpr double kMinUnusedShare = 0.1;
 // The polls between the steps of a repack, if wake-ups are lost. It widens the safety margin of a short deadline.
 constexpr double kSoftwareDelayS = 15;
 constexpr double kReadPauseFactor = 1.25;
-// The fraction of reclaim_deadline_s that a grace period leaves for the erase.
-constexpr double kGraceMargin = 1.0 / 3;
 
 // The work of some tasks, by the resource that it needs.
 struct Backlog {
@@ -170,18 +167,6 @@ double get_deadline_at_s(const ClusterState& state, const TapeState& tape) {
       std::min(tape.oldest_delete_at_s.value_or(state.now_s), tape.tail_since_s.value_or(state.now_s));
   const double deadline_s = state.settings.reclaim_deadline_s;
   return std::min(since_s + deadline_s, tape.prefix_delete_at_s.value_or(INFINITY) + kLatestStartFraction * deadline_s);
-}
-
-double get_grace_left_s(const ClusterState& state, const TapeState& tape) {
-  const bool has_dead_tail = tape.is_scratch || (tape.repack_position > 0 && !tape.is_repacking);
-  if (!has_dead_tail || tape.dead_bytes == 0 || !tape.last_purge_at_s) return 0;
-  if (tape.last_purge_at_s < tape.oldest_delete_at_s) return 0;  // Those files were erased; these are rewritten ones.
-  const double deadline_s = state.settings.reclaim_deadline_s;
-  const double deadline_at_s = get_deadline_at_s(state, tape);
-  const double end_at_s = std::min(*tape.last_purge_at_s + state.settings.delete_grace_fraction * deadline_s,
-                                   deadline_at_s - kGraceMargin * deadline_s);
-  const double slack_s = get_time_left_s(state, deadline_at_s) - 2 * kEraseCycles * state.model.cycle_s;
-  return std::max(0.0, std::min(end_at_s - state.now_s, slack_s));
 }
 
 bool is_past_latest_start(const ClusterState& state, const ReclaimTask& task) {

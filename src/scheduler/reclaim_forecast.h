@@ -9,6 +9,7 @@ constexpr std::string_view kNoSpaceObstacle = "its pool has no space for any rep
 constexpr double kSafetyMargin = 0.08;  // The fraction of reclaim_deadline_s that the plan leaves unused.
 // Every repack starts once this fraction of the deadline has passed, which leaves time for a wrong forecast.
 constexpr double kLatestStartFraction = 0.55;
+constexpr double kEraseCycles = 2;  // Includes the wait for a drive.
 
 // A tape to repack or erase. An urgency is a duration divided by the time left before the safety margin.
 struct ReclaimTask {
@@ -36,10 +37,6 @@ bool should_keep_prefix(const ClusterState& state, const PoolSpace& space);
 
 // The deadline of the tape's oldest delete, or of a delete now. It is earlier if another repack must follow.
 double get_deadline_at_s(const ClusterState& state, const TapeState& tape);
-
-// The time for which an erase or a write should still spare the deleted files after the tape's end of data, so that an
-// operator can extract them. Zero if there are none, or if the deadline of an older delete needs the erase.
-double get_grace_left_s(const ClusterState& state, const TapeState& tape);
 
 bool is_past_latest_start(const ClusterState& state, const ReclaimTask& task);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 
+#include "scheduler/grace_period.h"
 #include "scheduler/repack_starter.h"
 #include "scheduler/verify_selection.h"
 
@@ -158,6 +159,7 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
   plan.guarantee = ReclaimGuarantee(state, tasks);
   for (const ReclaimTask& task : tasks) {
     const TapeState& tape = *task.tape;
+    if (should_repack_before_erase(state, tape)) starter.try_start(tape, 2);
     if (get_grace_left_s(state, tape) > 0) continue;
     const bool is_late = is_past_latest_start(state, task);
     const double drive_multiple = tape.dead_bytes > 0 ? get_drive_multiple(state, task) : 0;
@@ -203,7 +205,8 @@ void add_maintenance_demands(const ClusterState& state, const ReclaimPlan& plan,
   }
   for (const TapeId tape_id : plan.erase_tape_ids) {
     const TapeState* tape = state.find_tape(tape_id);
-    if (tape != nullptr && needs_erase(*tape)) add_demand(MountKind::erase, *tape, plan.get_priority(tape_id), 0);
+    if (tape == nullptr || !needs_erase(*tape) || get_grace_left_s(state, *tape) > 0) continue;
+    add_demand(MountKind::erase, *tape, plan.get_priority(tape_id), 0);
   }
   for (const TapeId tape_id : plan.verify_tape_ids) {
     const TapeState* tape = state.find_tape(tape_id);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "scheduler/grace_period.h"
 #include "scheduler/reclaim_forecast.h"
 
 namespace fta::scheduler {
@@ -29,7 +30,8 @@ RepackStarter::RepackStarter(const ClusterState& state) : state_(state) {
 
 void RepackStarter::try_start(const TapeState& tape, double drive_multiple) {
   const PoolSpace& space = spaces_.at(tape.pool_id);
-  if (tape.is_repacking || !tape.is_modifiable() || !needs_repack(tape) || started_ids_.contains(tape.tape_id)) return;
+  if (tape.is_repacking || !tape.is_modifiable() || started_ids_.contains(tape.tape_id)) return;
+  if (!needs_repack(tape) && !should_repack_before_erase(state_, tape)) return;
   // The copies of one tape start together, also over the limit. Further tapes of the same size do not.
   const bool is_other_copy = last_tape_ != nullptr && started_copy_count_ < state_.settings.tape_copies &&
                              last_tape_->pool_id != tape.pool_id && last_tape_->live_bytes == tape.live_bytes;

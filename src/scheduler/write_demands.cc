@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/archive_deadline.h"
+#include "scheduler/grace_period.h"
 #include "scheduler/pool_space.h"
 
 namespace fta::scheduler {
@@ -13,10 +14,24 @@ constexpr double kMinWritePriority = 0.05;
 constexpr double kLateIngestRatio = 0.8;
 constexpr double kMinRewritePriority = 0.15;
 constexpr double kRewritesPerRead = 1.25;  // Write mounts per pool. Above 1, so that a backlog shrinks.
+// How long writes wait for a library with no usable drive, rather than overwrite a tape in its grace period.
+constexpr double kMaxOutageWaitS = 600;
+constexpr double kMaxOutageWaitFraction = 0.03;  // Of reclaim_deadline_s.
 
 // Includes an upper bound of the framing.
 bool has_space(const TapeState& tape, int64_t file_bytes) {
   return tape.get_free_bytes() >= file_bytes + file_bytes / 1000 + 1000;
+}
+
+// True if only an unload, an erase or a recent outage of its library keeps `tape` from being mounted.
+bool is_available_soon(const ClusterState& state, const TapeState& tape) {
+  if (state.count_usable_drives(tape.library_id) > 0) {
+    return tape.has_mount() && !tape.failed_drive_id &&
+           (tape.drive->mount->kind == MountKind::unload || tape.drive->mount->kind == MountKind::erase);
+  }
+  const auto entry = state.last_usable_uptimes_s.find(tape.library_id);
+  const double timeout_s = std::min(kMaxOutageWaitS, kMaxOutageWaitFraction * state.settings.reclaim_deadline_s);
+  return entry != state.last_usable_uptimes_s.end() && state.uptime_s - entry->second < timeout_s;
 }
 
 // From 1 for a buffer that is under half full of unarchived data, to 13 for one that refuses writes.
@@ -115,6 +130,10 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   // A repack has taken a spare tape, and needs what is left of it.
   if (scratch_count < 0 && space.repacking_count > 0) return {};
 
+  const auto is_suitable = [&](const TapeState* tape) {
+    return has_space(*tape, queue.max_file_bytes) && can_repack_after_write(state, *tape, 2, is_repack) &&
+           (tape->is_scratch || !state.recall_queues.contains(tape->tape_id));
+  };
   std::vector<std::pair<std::array<int64_t, 9>, const TapeState*>> ranked_tapes;
   // Each scratch tape comes from the library that has the most left, so that all libraries stay able to take writes.
   std::unordered_map<LibraryId, int> scratch_counts;
@@ -127,9 +146,6 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
         tape->capacity_bytes < space.max_capacity_bytes) {
       continue;
     }
-    const bool is_suitable = has_space(*tape, queue.max_file_bytes) &&
-                             can_repack_after_write(state, *tape, 2, is_repack) &&
-                             (tape->is_scratch || !state.recall_queues.contains(tape->tape_id));
     // A locate or rewind takes longer per byte on a small cartridge, and repack leaves many of them partly written.
     const bool is_small = 2 * tape->capacity_bytes <= space.max_capacity_bytes;
     const bool is_same_kind = tape->is_scratch || tape->is_repack_target == is_repack;
@@ -137,9 +153,8 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
         tape->is_scratch ? tape->capacity_bytes + (tape->dead_bytes > 0) : tape->end_position;
     const int library_scratch_count =
         tape->is_scratch && pool.library_ids.size() > 1 ? scratch_counts[tape->library_id]-- : 0;
-    // Only a pool with no other suitable tape overwrites deleted files in their grace period.
     const int64_t grace_left_ms = std::ceil(1000 * get_grace_left_s(state, *tape));
-    ranked_tapes.push_back({{!is_suitable, grace_left_ms, is_small, tape->drive == nullptr, tape->is_scratch,
+    ranked_tapes.push_back({{!is_suitable(tape), grace_left_ms, is_small, tape->drive == nullptr, tape->is_scratch,
                              !is_same_kind, -preferred_bytes, -library_scratch_count, tape->tape_id.value},
                             tape});
   }
@@ -153,6 +168,19 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
     if (tape->is_scratch && scratch_count-- <= 0) continue;
     unreserved_bytes -= tape->get_free_bytes();
     tapes.push_back(tape);
+  }
+  // Only a pool with no other suitable tape overwrites deleted files in their grace period. A low rank is not enough,
+  // because the assignment skips the tapes of libraries with no idle drive.
+  const auto is_in_grace_period = [&](const TapeState* tape) { return get_grace_left_s(state, *tape) > 0; };
+  const auto is_alternative = [&](const TapeState* tape) {
+    return tape->is_appendable() && is_suitable(tape) && !is_in_grace_period(tape);
+  };
+  const auto is_alternative_soon = [&](const TapeState* tape) {
+    return is_available_soon(state, *tape) && is_alternative(tape);
+  };
+  if (std::ranges::any_of(tapes, is_in_grace_period) &&
+      (std::ranges::any_of(tapes, is_alternative) || std::ranges::any_of(pool.tapes, is_alternative_soon))) {
+    std::erase_if(tapes, is_in_grace_period);
   }
   return tapes;
 }

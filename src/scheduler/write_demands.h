@@ -15,6 +15,7 @@ void add_write_demands(const ClusterState& state, const ReclaimPlan& plan, FairS
 
 // Returns the tapes on which a new mount of one queue of `pool` can start, best first: loaded, then partly written,
 // then scratch, and small cartridges last. Ingest does not get the spare tapes, nor any whose free space repack needs.
+// Tapes in their grace period are listed only if no other suitable tape is available, or about to be.
 std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const PoolState& pool, bool is_repack);
 
 // False if the files that arrive within archive_deadline_s would take most of the space that ingest can get.

@@ -143,7 +143,7 @@ void ModelCatalog::remove_segment(ModelFile& file, size_t pool_index) {
   --tape.info.live_file_count;
   tape.info.live_bytes -= file.size;
   add_dead_bytes(tape, copy.position, file.size);
-  if (file.is_deleted) tape.info.last_purge_at_s = now_s;
+  if (file.is_deleted) tape.info.last_purge_uptime_s = now_s;
   if (file.is_deleted) report.counts["deleted_tape_bytes"] += file.size;
 }
 
@@ -175,10 +175,12 @@ ModelTape& ModelCatalog::change_tape(TapeId tape_id) {
 }
 
 catalog::SchedulerView ModelCatalog::take_view() {
-  catalog::SchedulerView view{.tick = ++tick_, .is_snapshot = tick_ == 1, .now_s = now_s};
+  catalog::SchedulerView view{.tick = ++tick_, .is_snapshot = tick_ == 1, .now_s = now_s, .uptime_s = now_s};
   for (const TapeId tape_id : std::exchange(changed_tape_ids_, {})) {
     ModelTape& tape = get_tape(tape_id);
     reclaim_tape(tape);
+    tape.info.oldest_delete_uptime_s = tape.info.oldest_delete_at_s;  // The simulated clock is the service time.
+    tape.info.tail_since_uptime_s = tape.info.tail_since_s;
     view.tapes.push_back(tape.info);
   }
   view.queues = summaries_.take_changes();

@@ -61,7 +61,10 @@ void ModelCatalog::record_erasure(ModelTape& tape) {
   dead_bytes -= erased_bytes;
   info.dead_bytes -= erased_bytes;
   info.oldest_delete_at_s = gap_bytes > 0 ? info.prefix_delete_at_s : std::nullopt;
-  if (gap_bytes == 0) info.first_dead_position.reset();
+  if (gap_bytes == 0) {
+    info.first_dead_position.reset();
+    info.last_purge_uptime_s.reset();
+  }
   info.repack_position = 0;
   info.prefix_delete_at_s = info.tail_since_s = std::nullopt;
 }

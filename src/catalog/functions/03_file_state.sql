@@ -240,6 +240,7 @@ BEGIN
                        dead_bytes = dead_bytes + total.byte_count,
                        oldest_delete_at_s = least(oldest_delete_at_s, deleted_at_s),
                        last_purge_at_s = CASE WHEN is_purge THEN get_time() ELSE last_purge_at_s END,
+                       last_purge_uptime_s = CASE WHEN is_purge THEN get_service_time() ELSE last_purge_uptime_s END,
                        first_dead_position = least(first_dead_position, total.min_position),
                        prefix_delete_at_s = least(prefix_delete_at_s,
                                                   CASE WHEN total.min_position < repack_position THEN deleted_at_s END)

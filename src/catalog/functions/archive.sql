@@ -341,7 +341,7 @@ BEGIN
                                        start_position, request->>'generation', tape.end_position));
   END IF;
   IF start_position = 0 THEN  -- The label has replaced the previous generation.
-    UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, verified_at_s = get_time()
+    UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, last_purge_uptime_s = NULL, verified_at_s = get_time()
     WHERE has_key(tape_id, tape.tape_id);
   END IF;
   IF tape.repack_position > 0 THEN PERFORM finish_suffix_repack(tape.tape_id); END IF;

@@ -56,6 +56,17 @@ BEGIN
   RETURN make_item_count(tape_count + job_count);
 END $$;
 
+-- Starts a record's lifetime. It runs in service time, so that no clock step ends it (R5).
+CREATE FUNCTION set_record_service_time() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  NEW.uptime_s := fta.get_service_time();
+  RETURN NEW;
+END $$;
+CREATE TRIGGER start_lifetime BEFORE INSERT ON delete_log FOR EACH ROW EXECUTE FUNCTION set_record_service_time();
+CREATE TRIGGER start_lifetime BEFORE INSERT ON stage_requests FOR EACH ROW EXECUTE FUNCTION set_record_service_time();
+CREATE TRIGGER start_lifetime BEFORE INSERT ON purged_names FOR EACH ROW EXECUTE FUNCTION set_record_service_time();
+CREATE TRIGGER start_lifetime BEFORE INSERT ON purged_copies FOR EACH ROW EXECUTE FUNCTION set_record_service_time();
+
 CREATE FUNCTION expire_records(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit int := request->>'limit';
@@ -64,7 +75,7 @@ DECLARE
   retry_lifetime_s CONSTANT float8 := 600;  -- No node repeats a call for longer.
   max_upload_duration_s CONSTANT float8 := 86400;
   retry_cutoff_s float8 := service_time_s - retry_lifetime_s;
-  stage_cutoff_s float8 := get_time() - (request->'stage_request_lifetime_s')::float8;
+  stage_cutoff_s float8 := service_time_s - (request->'stage_request_lifetime_s')::float8;
   item_count int;
   id uuid;
 BEGIN
@@ -72,13 +83,13 @@ BEGIN
   item_count := expire_outcomes(true, client_key_cutoff_s, row_limit)
                 + expire_outcomes(false, retry_cutoff_s, row_limit);
   DELETE FROM delete_log WHERE log_id = ANY (ARRAY(SELECT log_id FROM delete_log ORDER BY log_id LIMIT row_limit))
-                               AND deleted_at_s < get_time() - (request->'delete_log_lifetime_s')::float8;
+                               AND uptime_s < service_time_s - (request->'delete_log_lifetime_s')::float8;
   PERFORM abort_uploads(ARRAY(SELECT file_id FROM uploads
                               WHERE NOT is_aborted AND uptime_s < service_time_s - max_upload_duration_s));
   FOR id IN SELECT request_id FROM stage_requests
-            WHERE checked_at_s < stage_cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED LOOP
+            WHERE uptime_s < stage_cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED LOOP
     IF EXISTS (SELECT FROM stage_files WHERE request_id = id AND coalesce(file_id, 0) <> 0) THEN
-      UPDATE stage_requests SET checked_at_s = get_time() WHERE request_id = id;
+      UPDATE stage_requests SET checked_at_s = get_time(), uptime_s = service_time_s WHERE request_id = id;
     ELSE
       item_count := item_count + remove_stage_files(id, row_limit);
     END IF;
@@ -86,6 +97,6 @@ BEGIN
   END LOOP;
   PERFORM expire_aborted_uploads(retry_cutoff_s);
   PERFORM skip_frozen_xact_pages((request->'idempotency_key_lifetime_s')::float8);
-  PERFORM expire_purged_files(get_time() - (request->'reclaim_deadline_s')::float8);
+  PERFORM expire_purged_files(service_time_s - (request->'reclaim_deadline_s')::float8);
   RETURN make_item_count(item_count);
 END $$;

@@ -82,12 +82,13 @@ BEGIN
     FROM batches);
 END $$;
 
-CREATE FUNCTION expire_purged_files(cutoff_s float8) RETURNS void LANGUAGE plpgsql STRICT AS $$
+CREATE FUNCTION expire_purged_files(cutoff_service_time_s float8) RETURNS void LANGUAGE plpgsql STRICT AS $$
 DECLARE row_limit CONSTANT int := 500;
 BEGIN
   DELETE FROM purged_names
-  WHERE batch_id = ANY (ARRAY(SELECT batch_id FROM purged_names WHERE purged_at_s < cutoff_s LIMIT row_limit));
+  WHERE batch_id = ANY (ARRAY(SELECT batch_id FROM purged_names
+                              WHERE uptime_s < cutoff_service_time_s LIMIT row_limit));
   DELETE FROM purged_copies
   WHERE batch_number = ANY (ARRAY(SELECT batch_number FROM purged_copies ORDER BY batch_number LIMIT row_limit))
-        AND purged_at_s < cutoff_s;
+        AND uptime_s < cutoff_service_time_s;
 END $$;

@@ -132,6 +132,8 @@ BEGIN
                             first_dead_position
                      WHERE first_dead_position < repack_position
                      UNION ALL SELECT 0, NULL, NULL WHERE first_dead_position >= repack_position),
+                   oldest_delete_uptime_s = prefix_delete_uptime_s,
+                   last_purge_uptime_s = CASE WHEN first_dead_position < repack_position THEN last_purge_uptime_s END,
                    repack_position = 0, prefix_delete_at_s = NULL, tail_since_s = NULL
   WHERE has_key(tape_id, id) AND repack_position > 0 AND NOT is_repacking;
 END $$;

@@ -79,6 +79,7 @@ BEGIN
   PERFORM wake_postponed_tasks(purge_lag_s);
   RETURN json_build_object(
     'tick', new_tick, 'is_snapshot', is_snapshot, 'now_s', get_time(), 'purge_lag_s', purge_lag_s,
+    'uptime_s', get_service_time(),
     'queues', ARRAY(SELECT queue FROM (
       SELECT kind, key, user_name "user", job_count, byte_count, max_file_bytes, min_position, max_position,
              min_request_file_count,
@@ -116,7 +117,10 @@ BEGIN
   FOR UPDATE SKIP LOCKED;
   IF NOT FOUND OR (tape.is_disabled AND mount_kind <> 'unload')
      OR (mount_kind = 'write' AND (tape.is_full OR tape.is_repacking))
-     OR (mount_kind IN ('write', 'erase') AND is_tape_disputed(tape.tape_id))
+     -- Only a new generation moves deleted files behind the end of data, and it cannot begin during the mount.
+     OR (mount_kind IN ('write', 'erase')
+         AND (is_tape_disputed(tape.tape_id) OR tape.generation <> (decision->>'generation')::bigint
+              OR is_in_grace_period(tape, (decision->>'grace_period_s')::float8)))
      OR EXISTS (SELECT FROM mounts WHERE drive_id = drive.drive_id)
      OR EXISTS (SELECT FROM mounts WHERE tape_id = tape.tape_id) THEN
     RETURN;
