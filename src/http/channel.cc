@@ -12,6 +12,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/ssl.hpp>
 #include <boost/beast/websocket.hpp>
@@ -72,6 +73,40 @@ void async_teardown(beast::role_type role, TcpSocket& socket, Handler&& handler)
 }
 
 using TlsSocket = beast::ssl_stream<TcpSocket>;
+
+// Beast's handshake parses the body of a response that declines the upgrade, and fails an assertion on some chunked
+// ones (see BeastParser::parse). This layer fails the read at the status line instead.
+template <class Socket>
+class UpgradeFilter : public Socket {
+ public:
+  template <class... Arguments>
+  explicit UpgradeFilter(TcpSocket socket, Arguments&... arguments) : Socket(std::move(socket), arguments...) {}
+
+  void expect_upgrade_response() { expected_prefix_ = "HTTP/1.1 101"; }
+
+  template <class Buffers, class Handler>
+  void async_read_some(const Buffers& buffers, Handler&& handler) {
+    if (expected_prefix_.empty()) return Socket::async_read_some(buffers, std::forward<Handler>(handler));
+    const auto executor = asio::get_associated_executor(handler, this->get_executor());
+    auto check_prefix = [this, buffers, handler = std::forward<Handler>(handler)](beast::error_code error,
+                                                                                  size_t byte_count) mutable {
+      const std::string prefix =
+          beast::buffers_to_string(beast::buffers_prefix(std::min(byte_count, expected_prefix_.size()), buffers));
+      if (!expected_prefix_.starts_with(prefix)) return handler(beast::websocket::error::upgrade_declined, 0);
+      expected_prefix_.remove_prefix(prefix.size());
+      handler(error, byte_count);
+    };
+    Socket::async_read_some(buffers, asio::bind_executor(executor, std::move(check_prefix)));
+  }
+
+ private:
+  std::string_view expected_prefix_;
+};
+
+template <class Socket, class Handler>
+void async_teardown(beast::role_type role, UpgradeFilter<Socket>& socket, Handler&& handler) {
+  async_teardown(role, static_cast<Socket&>(socket), std::forward<Handler>(handler));
+}
 
 constexpr double kConnectTimeoutS = 3;
 constexpr double kAuthenticationTimeoutS = 15;
@@ -143,11 +178,12 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
   }
 
   void accept() {
-    secure_socket(asio::ssl::stream_base::server, [this] { stream_.async_accept(continue_with([this] { open(); })); });
+    secure_socket(asio::ssl::stream_base::server, [this] { read_upgrade_request(); });
   }
 
   void connect(const ChannelTarget& target) {
     host_ = target.host;
+    stream_.next_layer().expect_upgrade_response();
     if constexpr (kHasTls) {
       if (!expect_tls_host(stream_.next_layer().native_handle(), host_)) return close("invalid host name");
     }
@@ -221,6 +257,16 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
     }
   }
 
+  // Reads only the head, because async_accept alone would parse a body too (see BeastParser::parse).
+  void read_upgrade_request() {
+    const auto parser = std::make_shared<beast::http::request_parser<beast::http::empty_body>>();
+    const auto accept_request = [this, parser] {
+      if (!parser->is_done() || received_.size() > 0) return close("data follows the head of the upgrade request");
+      stream_.async_accept(parser->get(), continue_with([this] { open(); }));
+    };
+    beast::http::async_read_header(stream_.next_layer(), received_, *parser, continue_with(accept_request));
+  }
+
   void open() {
     handler_->handle_open(Channel(this->weak_from_this()));
     read_message();
@@ -264,7 +310,7 @@ class WebSocket final : public ChannelEndpoint, public std::enable_shared_from_t
     std::exchange(handler_, nullptr)->handle_close(reason);
   }
 
-  beast::websocket::stream<Socket, false> stream_;
+  beast::websocket::stream<UpgradeFilter<Socket>, false> stream_;
   const LockingExecutor executor_{stream_.get_executor()};  // Guards the members before mutex_.
   Tcp::resolver resolver_{executor_.inner};
   asio::steady_timer timer_{executor_.inner};
