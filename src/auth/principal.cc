@@ -29,13 +29,16 @@ Result<std::string> resolve_scope_path(std::string_view encoded_path, std::strin
   return normalize_path(std::string(base_directory) + path);
 }
 
+bool is_granted(const Grant& grant, Permission permission, std::string_view path) {
+  return grant.permission == permission && is_within_directory(path, grant.directory) &&
+         !(grant.is_content_only && path == grant.directory);
+}
+
 }  // namespace
 
 bool Principal::has_permission(Permission permission, std::string_view path) const {
-  return permission == Permission::authenticated || std::ranges::any_of(grants, [&](const Grant& grant) {
-           return grant.permission == permission && is_within_directory(path, grant.directory) &&
-                  !(grant.is_content_only && path == grant.directory);
-         });
+  return permission == Permission::authenticated ||
+         std::ranges::any_of(grants, [&](const Grant& grant) { return is_granted(grant, permission, path); });
 }
 
 bool Principal::has_permission_anywhere(Permission permission) const {
@@ -52,6 +55,31 @@ Status Principal::require_permission(Permission permission, std::string_view pat
   if (has_permission(permission, path)) return {};
   return make_error(ErrorCode::permission_denied, "the token of {} has no scope that grants '{}' on {}", subject,
                     get_name(permission), path);
+}
+
+Status Principal::require_move_permission(const std::string& source, const std::string& destination) const {
+  FTA_TRY(require_permission(create, source));
+  FTA_TRY(require_permission(create, destination));
+  // A move out of a scope deletes the entry from it.
+  if (!has_permission(modify, source) && std::ranges::none_of(grants, [&](const Grant& grant) {
+        return is_granted(grant, create, source) && is_granted(grant, create, destination);
+      })) {
+    return make_error(ErrorCode::permission_denied,
+                      "no single scope covers both {} and {}, so the move needs storage.modify on the source", source,
+                      destination);
+  }
+  for (const Grant& grant : grants) {
+    const bool is_inside = is_within_directory(grant.directory, destination);
+    if (!is_inside && !is_within_directory(destination, grant.directory)) continue;
+    // The root of what moves into `grant`. With a trailing slash, it stands for the directory's content.
+    const std::string path =
+        is_inside ? source + grant.directory.substr(destination.size()) + (grant.is_content_only ? "/" : "") : source;
+    if (has_permission(grant.permission, path)) continue;
+    return make_error(ErrorCode::permission_denied,
+                      "the move would add a permission: the token of {} has '{}' on {}, but not on {}", subject,
+                      get_name(grant.permission), grant.directory, path);
+  }
+  return {};
 }
 
 Result<std::vector<Grant>> parse_scopes(std::string_view scopes, std::string_view base_directory) {

@@ -42,6 +42,9 @@ struct Principal {
   bool has_permission_at_or_below(Permission permission, std::string_view directory) const;
   // Like has_permission, but returns permission_denied.
   Status require_permission(Permission permission, std::string_view path = "/") const;
+  // Returns permission_denied unless the scopes allow moving canonical `source` to `destination`, and grant nothing on
+  // a moved entry that they did not grant before.
+  Status require_move_permission(const std::string& source, const std::string& destination) const;
 };
 
 // Parses a `scope` claim, whose paths are relative to `base_directory`. Ignores unknown scopes. Returns

@@ -52,8 +52,7 @@ Status handle_move(const Call& call) {
   if (!destination) return make_error(ErrorCode::invalid_argument, "Destination: {}", destination.error().message);
   call.exchange.get_record().destination = *destination;
   FTA_TRY(check_not_reserved(*destination));
-  FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
-  FTA_TRY(call.principal.require_permission(auth::Permission::create, *destination));
+  FTA_TRY(call.principal.require_move_permission(call.path, *destination));
   const bool is_exclusive = FTA_TRY(call.forbids_overwrite());
   const bool may_replace = !is_exclusive && call.principal.has_permission(auth::Permission::modify, *destination);
   const auto outcome = call.gateway.get_catalog().call(catalog::MoveEntry{
