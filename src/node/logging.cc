@@ -4,10 +4,28 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/locale/utf.hpp>
+
 #include "common/json.h"
 
 namespace fta::node {
 namespace {
+
+// Replaces each byte that is not part of a UTF-8 sequence with U+FFFD.
+std::string replace_invalid_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  std::string output;
+  for (const char* cursor = text.begin(); cursor != text.end();) {
+    const char* const start = cursor;
+    if (utf::is_valid_codepoint(utf::utf_traits<char>::decode(cursor, text.end()))) {
+      output.append(start, cursor);
+    } else {
+      output.append("\uFFFD");
+      cursor = start + 1;
+    }
+  }
+  return output;
+}
 
 // Writes `text`, or the record's message if there is none, as a JSON string.
 class JsonStringFlag final : public spdlog::custom_flag_formatter {
@@ -16,7 +34,7 @@ class JsonStringFlag final : public spdlog::custom_flag_formatter {
 
   void format(const spdlog::details::log_msg& record, const std::tm&, spdlog::memory_buf_t& output) override {
     const std::string_view message(record.payload.data(), record.payload.size());
-    output.append(json::serialize(json::string_view(text_ ? *text_ : message)));
+    output.append(json::serialize(json::string_view(replace_invalid_utf8(text_ ? *text_ : message))));
   }
 
   std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<JsonStringFlag>(text_); }
