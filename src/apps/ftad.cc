@@ -35,28 +35,28 @@ Status configure_process() {
   _exit(error.code == ErrorCode::halted ? catalog::Membership::kHaltExitStatus : EXIT_FAILURE);
 }
 
-[[noreturn]] void serve_requests(node::Node& node) {
+[[noreturn]] void serve_requests(node::Node& node, const node::TlsFileWatcher& tls_files) {
   const auto server = node.start_server();
   if (!server) exit_with_error(server.error());
   spdlog::info("ftad {} listens on {}:{}", FTA_VERSION, node.get_context().node.listen_address, (*server)->get_port());
-  node.watch_files(**server);
+  node.watch_files(**server, tls_files);
 }
 
 // Returns only on failure.
-Status run_role(node::Node& node) {
+Status run_role(node::Node& node, const node::TlsFileWatcher& tls_files) {
   node::NodeContext& context = node.get_context();
   if (context.node.role == Role::buffer) {
     const auto buffer_node = FTA_TRY(buffer::BufferNode::start(context));
     const auto gateway = gateway::start_gateway(context, *buffer_node);
     FTA_TRY(admin::start_admin_api(context));
-    serve_requests(node);
+    serve_requests(node, tls_files);
   }
   if (context.node.role == Role::tape) {
     const auto tape_server = FTA_TRY(tape::start_tape_server(context));
-    serve_requests(node);
+    serve_requests(node, tls_files);
   }
   const auto scheduler = FTA_TRY(scheduler::start_scheduler(context));
-  serve_requests(node);
+  serve_requests(node, tls_files);
 }
 
 // Returns only on failure.
@@ -71,11 +71,12 @@ Status run_node(const std::string& config_file, const std::string& node_name) {
                       node_name);
   }
   set_fault_directory(std::filesystem::path(node_config->data_directory) / "faults");
+  const auto tls_files = FTA_TRY(node::TlsFileWatcher::start(config_file, *node_config, config.settings));
   const std::jthread disk_monitor = FTA_TRY(disk::attach_disk(config_file, config, *node_config));
   const std::jthread watchdog = node::start_watchdog(config.settings, node_name);
   const auto node =
       FTA_TRY(node::Node::join(config, *node_config, std::filesystem::path(config_file).parent_path() / "logs"));
-  return run_role(*node);
+  return run_role(*node, *tls_files);
 }
 
 }  // namespace

@@ -75,6 +75,13 @@ Result<PublicKey> derive_public_key(const std::string& private_key) {
     return make_error(ErrorCode::invalid_argument,
                       "the signing key is not an unencrypted P-256 private key in PEM format");
   }
+  // The encoding holds the public key too, and parsing does not compare the two.
+  const auto context = take_ownership(EVP_PKEY_CTX_new(key.get(), nullptr), EVP_PKEY_CTX_free);
+  if (EVP_PKEY_check(context.get()) != 1) {
+    ERR_clear_error();
+    return make_error(ErrorCode::invalid_argument,
+                      "the signing key is damaged: its private key does not match its public key");
+  }
   return make_public_key("ES256", key.get());
 }
 

@@ -12,7 +12,13 @@ namespace fta::auth {
 namespace {
 
 constexpr double kUnknownKeyReloadIntervalS = 10;
-constexpr double kDownloadTimeoutS = 3;
+constexpr double kMinPeriodicReloadIntervalS = 1;
+constexpr double kMaxPeriodicReloadIntervalS = 365 * 86'400;  // Keeps a wait within the range of its clock.
+constexpr double kDownloadTimeoutS = 3;                       // Without progress.
+constexpr double kDownloadTotalTimeoutS = 30;
+// Requests wait for a reload only during its first seconds.
+constexpr double kKnownKeyWaitS = 1;
+constexpr double kUnknownKeyWaitS = 10;
 constexpr size_t kMaxKeySetBytes = 1 << 20;
 
 struct JsonWebKeySet {
@@ -20,11 +26,23 @@ struct JsonWebKeySet {
   FTA_FIELDS(JsonWebKeySet, keys)
 };
 
-Result<JsonWebKeySet> read_key_set(const IssuerConfig& config) {
+Result<JsonWebKeySet> read_key_set(const IssuerConfig& config, const std::stop_token& stop) {
   if (!config.jwks.starts_with("https://")) return parse_json<JsonWebKeySet>(FTA_TRY(read_file(config.jwks)));
   const http::Client client({.io_timeout_s = kDownloadTimeoutS, .tls_ca_file = config.ca_file});
-  const auto stream = FTA_TRY(client.open_download({.url = config.jwks}));
-  return http::parse_json_response<JsonWebKeySet>(FTA_TRY(stream->read_response(kMaxKeySetBytes)));
+  std::stop_source cancellation;
+  const std::stop_callback forward_stop(stop, [&] { cancellation.request_stop(); });
+  const std::jthread timer([&](const std::stop_token& timer_stop) {
+    if (sleep_for(kDownloadTotalTimeoutS, timer_stop)) cancellation.request_stop();
+  });
+  const auto response =
+      client.open_download({.url = config.jwks, .stop = cancellation.get_token()}).and_then([](const auto& stream) {
+        return stream->read_response(kMaxKeySetBytes);
+      });
+  if (!response && cancellation.stop_requested()) {
+    return make_error(ErrorCode::timeout, "{} sent no complete answer within {} s", config.jwks,
+                      kDownloadTotalTimeoutS);
+  }
+  return http::parse_json_response<JsonWebKeySet>(FTA_TRY(response));
 }
 
 // Accepts what editors and people add to JSON: a byte order mark, comments and trailing commas.
@@ -63,8 +81,8 @@ Result<std::vector<IssuerConfig>> load_issuer_configs(const std::string& path) {
   });
 }
 
-Result<Issuer::Keys> Issuer::load_keys() const {
-  const JsonWebKeySet key_set = FTA_TRY(read_key_set(config_));
+Result<Issuer::Keys> Issuer::load_keys(const std::stop_token& stop) const {
+  const JsonWebKeySet key_set = FTA_TRY(read_key_set(config_, stop));
   // An empty array withdraws every key. A document without the array, such as an error object, is not a key set.
   if (!key_set.keys) return make_error(ErrorCode::invalid_argument, "{} has no member `keys`", config_.jwks);
   Keys keys;
@@ -78,38 +96,61 @@ Result<Issuer::Keys> Issuer::load_keys() const {
   return keys;
 }
 
+void Issuer::run_reloads(const std::stop_token& stop) {
+  const Seconds interval(std::clamp(config_.key_refresh_s, kMinPeriodicReloadIntervalS, kMaxPeriodicReloadIntervalS));
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    const double start_s = pending_reload_start_s_.emplace(get_monotonic_s());
+    lock.unlock();
+    Result<Keys> keys = load_keys(stop);
+    std::optional<std::string> error;
+    if (!keys)
+      spdlog::warn("{}", error.emplace(fmt::format("loading the keys of issuer {} failed: {}", config_.issuer,
+                                                   keys.error().message)));
+    lock.lock();
+    if (keys) {
+      keys_ = std::move(*keys);
+      keys_expiry_s_ = get_monotonic_s() + config_.key_lifetime_s;
+    }
+    reload_error_ = std::move(error);
+    finished_reload_start_s_ = start_s;
+    pending_reload_start_s_.reset();
+    state_changed_.notify_all();
+    state_changed_.wait_for(lock, stop, interval, [&] { return pending_reload_start_s_.has_value(); });
+  }
+}
+
+// Returns once a reload that began at `min_start_s` or later has finished, or the pending one has taken `timeout_s`.
+void Issuer::wait_for_reload(std::unique_lock<std::mutex>& lock, double min_start_s, double timeout_s) {
+  if (!reloader_.joinable()) reloader_ = std::jthread(std::bind_front(&Issuer::run_reloads, this));
+  while (finished_reload_start_s_ < min_start_s) {
+    if (!pending_reload_start_s_) {
+      pending_reload_start_s_ = get_monotonic_s();
+      state_changed_.notify_all();
+    }
+    const double remaining_s = *pending_reload_start_s_ + timeout_s - get_monotonic_s();
+    if (remaining_s <= 0) return;
+    state_changed_.wait_for(lock, Seconds(remaining_s));
+  }
+}
+
 Result<PublicKey> Issuer::find_key(const std::string& key_id) {
   std::unique_lock lock(mutex_);
-  const auto is_reload_due = [&] {
-    const double interval_s =
-        keys_.contains(key_id) ? config_.key_refresh_s : std::min(config_.key_refresh_s, kUnknownKeyReloadIntervalS);
-    return !reload_time_s_ || get_monotonic_s() - *reload_time_s_ >= interval_s;
-  };
-  if (is_reload_due()) {
-    // mutex_ is not held during the download, so that an unknown key does not delay tokens with known keys.
-    lock.unlock();
-    const std::lock_guard reload_lock(reload_mutex_);
-    lock.lock();
-    if (is_reload_due()) {
-      lock.unlock();
-      Result<Keys> keys = load_keys();
-      if (!keys) spdlog::warn("loading the keys of issuer {} failed: {}", config_.issuer, keys.error().message);
-      lock.lock();
-      reload_time_s_ = get_monotonic_s();
-      has_reload_failed_ = !keys;
-      if (keys) {
-        keys_ = std::move(*keys);
-        keys_expiry_s_ = *reload_time_s_ + config_.key_lifetime_s;
-      } else if (*reload_time_s_ >= keys_expiry_s_) {
-        keys_.clear();
-      }
-    }
-  }
-  if (const auto found = keys_.find(key_id); found != keys_.end()) return found->second;
-  if (has_reload_failed_) {
-    return make_error(ErrorCode::unavailable, "the keys of issuer {} cannot be loaded", config_.issuer);
-  }
+  const double now_s = get_monotonic_s();
+  const bool is_known = keys_.contains(key_id) && now_s < keys_expiry_s_;
+  const double min_start_s =
+      now_s - (is_known ? config_.key_refresh_s : std::min(config_.key_refresh_s, kUnknownKeyReloadIntervalS));
+  wait_for_reload(lock, min_start_s, is_known ? kKnownKeyWaitS : kUnknownKeyWaitS);
+  const bool is_current = finished_reload_start_s_ >= min_start_s && !reload_error_;
+  const auto found = keys_.find(key_id);
+  if (found != keys_.end() && (is_current || now_s < keys_expiry_s_)) return found->second;
+  if (!is_current) return make_error(ErrorCode::unavailable, "the keys of issuer {} cannot be loaded", config_.issuer);
   return make_error(ErrorCode::unauthenticated, "issuer {} has no key with the token's kid", config_.issuer);
+}
+
+std::optional<std::string> Issuer::get_alarm() const {
+  const std::lock_guard lock(mutex_);
+  return reload_error_;
 }
 
 }  // namespace fta::auth

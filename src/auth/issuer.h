@@ -1,8 +1,11 @@
 // An outside token issuer and its rotating keys. Internal to this module.
 #pragma once
 
+#include <cmath>
+#include <condition_variable>
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "auth/crypto.h"
 
@@ -30,21 +33,28 @@ class Issuer {
 
   const IssuerConfig& get_config() const { return config_; }
 
-  // Reloads the key set every key_refresh_s, and sooner (at a limited rate) for an unknown `key_id`. The previous keys
-  // stay in use while reloading fails, for key_lifetime_s.
+  // From the first call on, a thread reloads the key set every key_refresh_s, and sooner (at a limited rate) for an
+  // unknown `key_id`. The previous keys stay in use while reloading is slow or fails, for key_lifetime_s.
   Result<PublicKey> find_key(const std::string& key_id);
+
+  // Describes the failure of the last reload.
+  std::optional<std::string> get_alarm() const;
 
  private:
   using Keys = std::map<std::string, PublicKey>;
-  Result<Keys> load_keys() const;
+  Result<Keys> load_keys(const std::stop_token& stop) const;
+  void run_reloads(const std::stop_token& stop);
+  void wait_for_reload(std::unique_lock<std::mutex>& lock, double min_start_s, double timeout_s);
 
   const IssuerConfig config_;
-  std::mutex reload_mutex_;  // Acquired before mutex_.
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::condition_variable_any state_changed_;
   Keys keys_;
   double keys_expiry_s_ = 0;
-  bool has_reload_failed_ = false;
-  std::optional<double> reload_time_s_;
+  std::optional<std::string> reload_error_;
+  double finished_reload_start_s_ = -HUGE_VAL;
+  std::optional<double> pending_reload_start_s_;  // Setting it requests a reload.
+  std::jthread reloader_;
 };
 
 }  // namespace fta::auth

@@ -210,6 +210,14 @@ class JwtAuthority final : public TokenAuthority {
     return {};
   }
 
+  std::vector<std::string> list_issuer_alarms() const override {
+    std::vector<std::string> alarms;
+    for (const auto& [name, issuer] : issuers_) {
+      if (const auto alarm = issuer.get_alarm()) alarms.push_back(*alarm);
+    }
+    return alarms;
+  }
+
  private:
   SigningKeys get_keys() const {
     const std::shared_lock lock(mutex_);

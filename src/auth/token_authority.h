@@ -52,6 +52,8 @@ class TokenAuthority {
   virtual void set_revocations(const std::vector<Revocation>& revocations) = 0;
   // Reads the signing keys again if their file has changed. After a failure the previous keys stay in use.
   virtual Status reload_keys() = 0;
+  // Reports the outside issuers whose key sets cannot be loaded.
+  virtual std::vector<std::string> list_issuer_alarms() const = 0;
 };
 
 }  // namespace fta::auth

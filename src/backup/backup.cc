@@ -13,6 +13,7 @@
 #include "common/process.h"
 #include "disk/attachment.h"
 #include "node/logging.h"
+#include "node/tls_file_watcher.h"
 
 namespace fta::backup {
 namespace {
@@ -279,6 +280,7 @@ Status run_backup_node(const fs::path& config_path, const std::string& name) {
     return make_error(ErrorCode::not_found, "no backup node is named {}", name);
   }
   FTA_TRY(kill_processes({get_own_tag()}));  // Those from before a restart by the disk's monitor.
+  const auto tls_files = FTA_TRY(node::TlsFileWatcher::start(config_path, *node, config.settings));
   const std::jthread disk_monitor =
       FTA_TRY(disk::attach_disk(config_path, config, *node, {"cluster", "run-backup-node"}));
   const catalog_member::Members members(config, FTA_TRY(auth::read_secrets(config.secrets_directory)));
@@ -311,6 +313,7 @@ Status run_backup_node(const fs::path& config_path, const std::string& name) {
   for (BackupNode backup(config, *node, members, watcher);;
        watcher.wait_for_new_primary(backup.get_poll_interval_s())) {
     catalog::NodeReport report = backup.poll_backup();
+    if (const auto alarm = tls_files->get_alarm()) report.alarms.push_back(*alarm);
     const std::lock_guard lock(mutex);
     for (const std::string& alarm : report.alarms) {
       if (std::ranges::count(latest_report.alarms, alarm) == 0) spdlog::warn("{}", alarm);

@@ -31,12 +31,11 @@ Status drop_privileges(const std::filesystem::path& path, const std::string& use
 
 }  // namespace
 
-Result<MemberDirectory> MemberDirectory::enter_directory(const std::filesystem::path& path, Settings& settings) {
-  std::vector<std::tuple<std::string*, const char*, std::string>> tls_files;
-  for (const auto& [field, name] : kTlsCopies) {
-    std::string* setting = &(settings.*field);
-    if (!setting->empty()) tls_files.emplace_back(setting, name, FTA_TRY(read_file(*setting)));
-  }
+Result<MemberDirectory> MemberDirectory::enter_directory(const NodeConfig& node, Settings& settings) {
+  const std::filesystem::path path = node.data_directory;
+  const bool has_tls = !settings.tls_certificate_file.empty();
+  const Result<http::TlsContents> tls_files =
+      has_tls ? http::read_usable_tls_files(settings, node) : http::TlsContents();
   FTA_TRY(create_synced_directories(path));
   MemberDirectory member;
   member.directory_ = FTA_TRY(File::open(path, O_RDONLY | O_DIRECTORY));
@@ -53,10 +52,7 @@ Result<MemberDirectory> MemberDirectory::enter_directory(const std::filesystem::
                          });
   member.path_ =
       is_usable ? path.string() : fmt::format("/proc/{}/fd/{}", ::getpid(), member.directory_.get_descriptor());
-  for (const auto& [setting, name, content] : tls_files) {
-    FTA_TRY(member.write(name, content));
-    *setting = member.get_path(name);
-  }
+  if (has_tls) FTA_TRY(http::use_tls_copies(member.path_, update_tls_copies(member.path_, tls_files), node, settings));
   return member;
 }
 

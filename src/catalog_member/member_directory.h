@@ -8,9 +8,10 @@ namespace fta::catalog_member {
 
 class MemberDirectory {
  public:
-  // Creates and locks `path`. If the process is root, it gives the directory to settings.catalog_user and becomes that
-  // user. Copies the TLS files into it, and points `settings` to the copies. Call before other threads start.
-  static Result<MemberDirectory> enter_directory(const std::filesystem::path& path, Settings& settings);
+  // Creates and locks node.data_directory. If the process is root, it gives the directory to settings.catalog_user and
+  // becomes that user. Copies the TLS files into it if they are usable, and points `settings` to the copies. Call
+  // before other threads start.
+  static Result<MemberDirectory> enter_directory(const NodeConfig& node, Settings& settings);
 
   // The result is valid for this process and its children, for as long as this process lives.
   std::string get_path(std::string_view name) const { return path_ / name; }

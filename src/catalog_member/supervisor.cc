@@ -94,12 +94,13 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
   const auto server = FTA_TRY(http::Server::start({.listen_address = node_.listen_address,
                                                    .port = node_.port + kSupervisorPort,
                                                    .max_connections = 1024,
+                                                   .evicts_unauthenticated_connections = true,
                                                    .tls_certificate_file = settings.tls_certificate_file,
                                                    .tls_key_file = settings.tls_key_file,
                                                    .allow_plaintext = settings.allow_plaintext},
                                                   [&](http::Exchange& exchange) { return handle_request(exchange); }));
-  const std::jthread tls_watcher = watch_tls_copies(
-      directory_, [&] { verifier_.set_tls_alarm(fmt::format("{}", fmt::join(server->list_tls_alarms(), "; "))); });
+  const std::jthread tls_watcher =
+      watch_tls_copies(directory_, *server, std::bind_front(&Verifier::set_tls_alarm, &verifier_));
   return OrderExecutor(
              members_, postgresql, *runner_,
              {std::bind_front(&Supervisor::report_state, this), std::bind_front(&Supervisor::should_replace_copy, this),
@@ -241,7 +242,7 @@ Status run_catalog_member(const std::filesystem::path& config_path, const std::s
   });
   if (node == config.nodes.end()) return make_error(ErrorCode::not_found, "no catalog member is named {}", name);
   ::umask(077);
-  const MemberDirectory directory = FTA_TRY(MemberDirectory::enter_directory(node->data_directory, config.settings));
+  const MemberDirectory directory = FTA_TRY(MemberDirectory::enter_directory(*node, config.settings));
   FTA_TRY(configure_member_process(directory));
   set_fault_directory(directory.get_path("faults"));
   std::stop_source stop;

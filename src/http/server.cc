@@ -40,6 +40,12 @@ class ThreadedServer final : public Server {
   }
 
  private:
+  struct ConnectionThread {
+    std::stop_source socket_stop;
+    std::atomic<bool> is_evictable = true;
+    std::jthread thread;
+  };
+
   void accept_connections(const std::stop_token& stop) {
     listener_->set_timeout(kReapIntervalS);
     listener_->set_stop_token(stop);
@@ -61,20 +67,28 @@ class ThreadedServer final : public Server {
   }
 
   void join_finished_threads() {
-    std::list<std::jthread> threads;  // Joined after the lock is released.
+    std::list<ConnectionThread> threads;  // Joined after the lock is released.
     const std::lock_guard lock(mutex_);
     threads.swap(finished_threads_);
+  }
+
+  // Requires mutex_. Returns false if every connection has to stay.
+  bool evict_connection() {
+    if (!options_.evicts_unauthenticated_connections) return false;
+    return std::ranges::any_of(running_threads_, [](ConnectionThread& connection) {
+      return connection.is_evictable && connection.socket_stop.request_stop();
+    });
   }
 
   void start_connection_thread(std::unique_ptr<Socket> socket, const std::stop_token& stop) {
     const std::lock_guard lock(mutex_);
     const auto max_connections = static_cast<size_t>(options_.max_connections);
     if (running_threads_.size() >= max_connections + kMaxRefusingConnections) return;
-    const bool is_refused = running_threads_.size() >= max_connections;
+    const bool is_refused = running_threads_.size() >= max_connections && !evict_connection();
     const auto position = running_threads_.emplace(running_threads_.end());
     try {
-      *position = std::jthread([this, position, stop, is_refused, socket = std::move(socket)]() mutable {
-        serve_connection(std::move(socket), stop, is_refused);
+      position->thread = std::jthread([this, position, stop, is_refused, socket = std::move(socket)]() mutable {
+        serve_connection(std::move(socket), *position, stop, is_refused);
         const std::lock_guard finish_lock(mutex_);
         finished_threads_.splice(finished_threads_.end(), running_threads_, position);
         thread_finished_.notify_one();
@@ -85,8 +99,10 @@ class ThreadedServer final : public Server {
     }
   }
 
-  void serve_connection(std::unique_ptr<Socket> socket, const std::stop_token& stop, bool is_refused) const {
-    socket->set_stop_token(stop);
+  void serve_connection(std::unique_ptr<Socket> socket, ConnectionThread& thread, const std::stop_token& stop,
+                        bool is_refused) const {
+    const std::stop_callback forward_stop(stop, [&] { thread.socket_stop.request_stop(); });
+    socket->set_stop_token(thread.socket_stop.get_token());
     socket->set_timeout(options_.head_timeout_s, options_.head_timeout_s);
     if (const Status status = tls_context_ ? socket->start_tls(tls_context_) : Status(); !status) {
       spdlog::debug("{}", status.error().message);
@@ -102,7 +118,10 @@ class ThreadedServer final : public Server {
       serve_request(connection, refuse_request, options, stop, false, free_body_bytes_);
       return;
     }
-    while (serve_request(connection, handler_, options_, stop, true, free_body_bytes_)) continue;
+    const Handler handle_request = [&](Exchange& exchange) {
+      return handler_(exchange).map([&] { thread.is_evictable = false; });
+    };
+    while (serve_request(connection, handle_request, options_, stop, true, free_body_bytes_)) continue;
   }
 
   const ServerOptions options_;
@@ -113,8 +132,8 @@ class ThreadedServer final : public Server {
   mutable std::atomic<int64_t> free_body_bytes_ = static_cast<int64_t>(options_.max_buffered_body_bytes);
   mutable std::mutex mutex_;
   std::condition_variable thread_finished_;
-  std::list<std::jthread> running_threads_;
-  std::list<std::jthread> finished_threads_;
+  std::list<ConnectionThread> running_threads_;
+  std::list<ConnectionThread> finished_threads_;
   std::jthread acceptor_;  // Last: its destructor stops and joins every thread.
 };
 
@@ -123,8 +142,7 @@ class ThreadedServer final : public Server {
 Result<std::unique_ptr<Server>> Server::start(ServerOptions options, Handler handler) {
   TlsContext tls_context;
   if (!options.tls_certificate_file.empty() || !options.tls_key_file.empty()) {
-    tls_context =
-        FTA_TRY(create_server_tls_context(options.tls_certificate_file, options.tls_key_file, options.tls_ca_file));
+    tls_context = FTA_TRY(create_server_tls_context(options.tls_certificate_file, options.tls_key_file));
   }
   auto listener = FTA_TRY(Socket::listen(options.listen_address, options.port));
   if (!tls_context && !options.allow_plaintext && !listener->is_bound_to_loopback()) {

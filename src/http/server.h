@@ -126,6 +126,9 @@ struct ServerOptions {
   std::string listen_address = "127.0.0.1";
   int port = 0;  // 0 selects a free port.
   int max_connections = 8192;
+  // For a server whose every route needs a credential. At max_connections, a new connection then replaces the oldest
+  // one on which no request has succeeded.
+  bool evicts_unauthenticated_connections = false;
   double idle_timeout_s = 60;  // Between requests.
   double head_timeout_s = 10;  // For a TLS handshake, and from the first to the last byte of a request head.
   double io_timeout_s = 60;    // Without progress in a body.
@@ -133,7 +136,6 @@ struct ServerOptions {
   size_t max_buffered_body_bytes = 4 * kMaxJsonBodyBytes;
   std::string tls_certificate_file;  // PEM. Empty for plain HTTP.
   std::string tls_key_file;
-  std::string tls_ca_file;       // If set, it must verify a certificate that replaces the first one.
   bool allow_plaintext = false;  // Permits plain HTTP on an address other than loopback.
   // Called after each exchange, on its thread.
   std::function<void(const Request&, const ExchangeRecord&)> on_exchange;

@@ -38,8 +38,8 @@ Result<Snapshot> load_server_context(const std::string& certificate_file, const 
   if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
       SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
-    return make_error(ErrorCode::invalid_argument, "load tls_certificate_file '{}' and tls_key_file '{}': {}",
-                      certificate_file, key_file, describe_tls_error());
+    return make_error(ErrorCode::invalid_argument, "load tls_certificate_file and tls_key_file: {}",
+                      describe_tls_error());
   }
   return context;
 }
@@ -95,30 +95,30 @@ std::vector<Validity> list_validities(SSL_CTX* context) {
   return validities;
 }
 
-Status check_trust(SSL_CTX* server, const std::string& ca_path) {
-  const Snapshot client = FTA_TRY(load_client_context(ca_path));
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(server, &chain);
-  const std::shared_ptr<X509_STORE_CTX> verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  FTA_CHECK(X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(client.get()), SSL_CTX_get0_certificate(server),
-                                chain) == 1);
-  if (X509_verify_cert(verifier.get()) == 1) return {};
-  ERR_clear_error();
-  return make_error(ErrorCode::invalid_argument, "tls_ca_file does not verify tls_certificate_file: {}",
-                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
-}
-
-// Refuses a certificate that would cut the node off from the others.
-Result<Snapshot> load_replacement(const std::string& certificate_file, const std::string& key_file,
-                                  const std::string& ca_path) {
-  Snapshot context = FTA_TRY(load_server_context(certificate_file, key_file));
-  const Validity validity = list_validities(context.get()).front();
-  if (const double now_s = get_unix_time_s(); now_s < validity.start_s || now_s >= validity.end_s) {
-    return make_error(ErrorCode::invalid_argument, "tls_certificate_file is valid only from {} to {}",
-                      format_http_date(validity.start_s), format_http_date(validity.end_s));
+Status check_handshake(SSL_CTX* server_context, SSL_CTX* client_context, const std::string& host) {
+  constexpr size_t kMaxFlightBytes = 1 << 20;
+  constexpr int kMaxRoundTripCount = 4;
+  const std::shared_ptr<SSL> server(SSL_new(server_context), SSL_free);
+  const std::shared_ptr<SSL> client(SSL_new(client_context), SSL_free);
+  BIO* server_transport = nullptr;
+  BIO* client_transport = nullptr;
+  FTA_CHECK(server && client && BIO_new_bio_pair(&server_transport, kMaxFlightBytes, &client_transport, 0) == 1);
+  SSL_set_bio(server.get(), server_transport, server_transport);
+  SSL_set_bio(client.get(), client_transport, client_transport);
+  if (!host.empty() && !expect_tls_host(client.get(), host))
+    return make_error(ErrorCode::invalid_argument, "invalid host name {:?}", host);
+  for (int index = 0; index < kMaxRoundTripCount; ++index) {
+    const int result = SSL_connect(client.get());
+    if (result == 1) return {};
+    if (SSL_get_error(client.get(), result) != SSL_ERROR_WANT_READ ||
+        SSL_get_error(server.get(), SSL_accept(server.get())) == SSL_ERROR_SSL)
+      break;
   }
-  if (!ca_path.empty()) FTA_TRY(check_trust(context.get(), ca_path));
-  return context;
+  const std::string cause = describe_tls_error();
+  const long verdict = SSL_get_verify_result(client.get());
+  return make_error(ErrorCode::invalid_argument, "tls_ca_file does not verify tls_certificate_file{}: {}",
+                    host.empty() ? "" : " for " + host,
+                    verdict == X509_V_OK ? cause : X509_verify_cert_error_string(verdict));
 }
 
 }  // namespace
@@ -126,7 +126,7 @@ Result<Snapshot> load_replacement(const std::string& certificate_file, const std
 Result<TlsContext> ReloadingTlsContext::create(std::vector<std::string> paths, Loader load) {
   auto context = std::make_shared<ReloadingTlsContext>();
   context->file_stamp_ = get_file_stamp(paths);
-  context->snapshot_ = FTA_TRY(load(/*is_reload=*/false));
+  context->snapshot_ = FTA_TRY(load());
   context->paths_ = std::move(paths);
   context->load_ = std::move(load);
   return context;
@@ -134,16 +134,16 @@ Result<TlsContext> ReloadingTlsContext::create(std::vector<std::string> paths, L
 
 Snapshot ReloadingTlsContext::get_snapshot() {
   const std::lock_guard lock(mutex_);
-  if (get_monotonic_s() < next_check_time_s_) return snapshot_;
-  next_check_time_s_ = get_monotonic_s() + kCredentialReloadIntervalS;
+  if (get_monotonic_s() < retry_time_s_) return snapshot_;
   std::string stamp = get_file_stamp(paths_);
   const std::string previous_error = std::exchange(reload_error_, {});
   if (stamp == file_stamp_) return snapshot_;
-  if (Result<Snapshot> loaded = load_(/*is_reload=*/true)) {
+  if (Result<Snapshot> loaded = load_()) {
     snapshot_ = std::move(*loaded);
     file_stamp_ = std::move(stamp);
   } else {
-    reload_error_ = "the previous TLS files stay in use: " + loaded.error().message;
+    retry_time_s_ = get_monotonic_s() + kCredentialReloadIntervalS;
+    reload_error_ = format_tls_alarm(loaded.error());
     if (reload_error_ != previous_error) spdlog::warn("{}", reload_error_);
   }
   return snapshot_;
@@ -175,21 +175,28 @@ std::string describe_tls_error() {
   return reason != nullptr ? reason : "connection closed";
 }
 
-Result<TlsContext> create_server_tls_context(const std::string& certificate_file, const std::string& key_file,
-                                             const std::string& ca_path) {
-  return ReloadingTlsContext::create({certificate_file, key_file}, [=](bool is_reload) {
-    return is_reload ? load_replacement(certificate_file, key_file, ca_path)
-                     : load_server_context(certificate_file, key_file);
-  });
+Result<TlsContext> create_server_tls_context(const std::string& certificate_file, const std::string& key_file) {
+  return ReloadingTlsContext::create({certificate_file, key_file},
+                                     [=] { return load_server_context(certificate_file, key_file); });
 }
 
 Status check_server_tls_files(const std::string& certificate_file, const std::string& key_file,
-                              const std::string& ca_path) {
-  return load_replacement(certificate_file, key_file, ca_path).map([](const Snapshot&) {});
+                              const std::string& ca_path, const std::string& host) {
+  const Snapshot server = FTA_TRY(load_server_context(certificate_file, key_file));
+  const Validity validity = list_validities(server.get()).front();
+  if (const double now_s = get_unix_time_s(); now_s < validity.start_s || now_s >= validity.end_s) {
+    return make_error(ErrorCode::invalid_argument, "tls_certificate_file is valid only from {} to {}",
+                      format_http_date(validity.start_s), format_http_date(validity.end_s));
+  }
+  const Result<Snapshot> client = load_client_context(ca_path);
+  if (!client) return make_error(ErrorCode::invalid_argument, "tls_ca_file is not a list of PEM certificates");
+  return check_handshake(server.get(), client->get(), host);
 }
 
+std::string format_tls_alarm(const Error& error) { return "the previous TLS files stay in use: " + error.message; }
+
 Result<TlsContext> create_client_tls_context(const std::string& ca_path) {
-  return ReloadingTlsContext::create({ca_path}, [=](bool) { return load_client_context(ca_path); });
+  return ReloadingTlsContext::create({ca_path}, [=] { return load_client_context(ca_path); });
 }
 
 }  // namespace fta::http

@@ -18,7 +18,7 @@ namespace fta::http {
 class ReloadingTlsContext {
  public:
   using Snapshot = std::shared_ptr<SSL_CTX>;
-  using Loader = std::function<Result<Snapshot>(bool is_reload)>;
+  using Loader = std::function<Result<Snapshot>()>;
 
   // `load` reads `paths`.
   static Result<std::shared_ptr<ReloadingTlsContext>> create(std::vector<std::string> paths, Loader load);
@@ -36,17 +36,18 @@ class ReloadingTlsContext {
   Snapshot snapshot_;
   std::string file_stamp_;  // Of the files of snapshot_.
   std::string reload_error_;
-  double next_check_time_s_ = 0;
+  double retry_time_s_ = 0;
 };
 
 using TlsContext = std::shared_ptr<ReloadingTlsContext>;
 
-// A running server takes a new certificate only if it is valid now and, unless `ca_path` is empty, trusted by that.
-Result<TlsContext> create_server_tls_context(const std::string& certificate_file, const std::string& key_file,
-                                             const std::string& ca_path = {});
-// Fails if a running server would refuse these files.
+Result<TlsContext> create_server_tls_context(const std::string& certificate_file, const std::string& key_file);
+// Fails unless a client that trusts `ca_path`, and expects `host` unless that is empty, completes a handshake with a
+// server that has these files.
 Status check_server_tls_files(const std::string& certificate_file, const std::string& key_file,
-                              const std::string& ca_path);
+                              const std::string& ca_path, const std::string& host);
+// Returns the alarm for TLS files that were refused with `error`.
+std::string format_tls_alarm(const Error& error);
 // `ca_path` is a PEM file or a directory of such files. If it is empty, the system's authorities apply.
 Result<TlsContext> create_client_tls_context(const std::string& ca_path);
 

@@ -4,7 +4,6 @@
 #include "catalog_member/member_certificates.h"
 #include "common/clock.h"
 #include "common/file_stamp.h"
-#include "http/tls_context.h"
 
 namespace fta::launcher {
 namespace {
@@ -34,12 +33,17 @@ Result<Keys::iterator> find_key(Keys& keys, const std::string& key_id) {
 Status copy_member_certificates(Host& host) {
   const Settings& settings = host.get_config().settings;
   if (settings.tls_certificate_file.empty()) return {};
-  FTA_TRY(http::check_server_tls_files(settings.tls_certificate_file, settings.tls_key_file, settings.tls_ca_file));
-  for (const NodeStatus& node : host.get_status().nodes) {
-    if (node.role != Role::catalog || node.pid == 0) continue;
-    FTA_TRY(catalog_member::update_tls_copies(node.data_directory, settings));
+  Status outcome;
+  for (const NodeConfig& node : host.get_config().nodes) {
+    const auto local = std::ranges::find(host.get_status().nodes, node.name, &NodeStatus::name);
+    if (local == host.get_status().nodes.end()) continue;
+    const Result<http::TlsContents> files = http::read_usable_tls_files(settings, node);
+    const Status status = node.role == Role::catalog && local->pid != 0
+                              ? catalog_member::update_tls_copies(node.data_directory, files)
+                              : files.map([](const auto&) {});
+    if (outcome) outcome = status;
   }
-  return {};
+  return outcome;
 }
 
 Status reload_certificates(const fs::path& directory) {

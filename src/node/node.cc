@@ -114,18 +114,19 @@ Result<std::unique_ptr<http::Server>> Node::start_server() {
                               .io_timeout_s = settings.idle_timeout_s,
                               .tls_certificate_file = settings.tls_certificate_file,
                               .tls_key_file = settings.tls_key_file,
-                              .tls_ca_file = settings.tls_ca_file,
                               .allow_plaintext = settings.allow_plaintext,
                               .on_exchange = create_request_observer(metrics_, *access_log_, *anonymous_log_)},
                              handle_request);
 }
 
-void Node::watch_files(const http::Server& server) {
+void Node::watch_files(const http::Server& server, const TlsFileWatcher& tls_files) {
   for (std::vector<std::string> previous_alarms;; sleep_for(kCredentialReloadIntervalS)) {
     std::vector<std::string> alarms = server.list_tls_alarms();
+    if (const auto alarm = tls_files.get_alarm()) alarms.push_back(*alarm);
     if (const Status status = credentials_->refresh_keys(); !status) {
       alarms.push_back("the previous signing keys stay in use: " + status.error().message);
     }
+    for (const std::string& alarm : tokens_->list_issuer_alarms()) alarms.push_back(alarm);
     if (const auto alarm = access_log_->get_alarm()) alarms.push_back(*alarm);
     if (alarms == previous_alarms) continue;
     for (const std::string& alarm : alarms) spdlog::warn("{}", alarm);

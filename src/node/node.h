@@ -4,6 +4,7 @@
 #include "node/access_log.h"
 #include "node/context.h"
 #include "node/credentials.h"
+#include "node/tls_file_watcher.h"
 
 namespace fta::node {
 
@@ -19,7 +20,7 @@ class Node {
   Result<std::unique_ptr<http::Server>> start_server();
 
   // Follows changes of the key file and of the TLS files, and reports their alarms and the access log's.
-  [[noreturn]] void watch_files(const http::Server& server);
+  [[noreturn]] void watch_files(const http::Server& server, const TlsFileWatcher& tls_files);
 
  private:
   Node() = default;

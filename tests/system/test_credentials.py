@@ -109,14 +109,16 @@ def test_key_rotation_fails_no_request(cluster):
     assert cluster.recall(["/after"]) == {"/after": b"content"}
 
 
-def create_self_signed_certificate(name, age_days, remaining_days):
+def create_self_signed_certificate(name, age_days, remaining_days, address="127.0.0.1", usage=None):
     """Returns the certificate and its key as PEM text."""
     key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.utcnow()
     subject = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
     certificate = x509.CertificateBuilder(
         subject, subject, key.public_key(), x509.random_serial_number(),
         now - datetime.timedelta(age_days), now + datetime.timedelta(remaining_days),
-    ).add_extension(x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))]), False)
+    ).add_extension(x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address(address))]), False)
+    if usage:
+        certificate = certificate.add_extension(x509.ExtendedKeyUsage([usage]), False)
     encoding = serialization.Encoding.PEM
     return (certificate.sign(key, hashes.SHA256()).public_bytes(encoding).decode(),
             key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()).decode())

@@ -1,0 +1,156 @@
+"""A key server that is slow, and a credential file that cannot work, change nothing but the alarms."""
+
+import base64
+import http.server
+import json
+import ssl
+import threading
+import time
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, utils
+
+from harness import DEFAULT_SETTINGS, get_json, wait_until
+from test_credentials import create_self_signed_certificate, fetch_served_certificates
+
+ISSUER = "https://issuer.invalid/"
+SETTINGS = DEFAULT_SETTINGS | {"catalog_members": 1}
+TLS_ALARM = "the previous TLS files stay in use"
+
+
+def encode_base64url(data):
+    return base64.urlsafe_b64encode(data).decode().rstrip("=")
+
+
+def create_outside_token(key):
+    claims = {"iss": ISSUER, "aud": "fta", "sub": "alice", "exp": time.time() + 3600}
+    text = ".".join(encode_base64url(json.dumps(part).encode()) for part in ({"alg": "ES256", "kid": "a"}, claims))
+    numbers = utils.decode_dss_signature(key.sign(text.encode(), ec.ECDSA(hashes.SHA256())))
+    return text + "." + encode_base64url(b"".join(number.to_bytes(32, "big") for number in numbers))
+
+
+class KeySetHandler(http.server.BaseHTTPRequestHandler):
+    """Sends white space while server.is_fast is clear, and then server.keys."""
+
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+        while not self.server.is_fast.wait(0.2):
+            self.server.is_delaying.set()
+            self.wfile.write(b" ")
+        self.wfile.write(json.dumps({"keys": self.server.keys}).encode())
+
+
+@pytest.fixture
+def key_server(tmp_path):
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), KeySetHandler) as server:
+        server.pem_path = tmp_path / "key-server.pem"
+        server.pem_path.write_text("".join(create_self_signed_certificate("issuer", 1, 365)))
+        server.is_fast, server.is_delaying = threading.Event(), threading.Event()
+        server.is_fast.set()
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(server.pem_path)
+        server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.is_fast.set()
+        server.shutdown()
+
+
+def test_known_key_works_while_its_server_is_slow(make_cluster, key_server, tmp_path):
+    key = ec.generate_private_key(ec.SECP256R1())
+    point = key.public_key().public_numbers()
+    key_server.keys = [{"kid": "a", "kty": "EC", "crv": "P-256"} |
+                       {name: encode_base64url(getattr(point, name).to_bytes(32, "big")) for name in "xy"}]
+    (tmp_path / "issuers.json").write_text(json.dumps([
+        {"issuer": ISSUER, "audiences": ["fta"], "jwks": f"https://127.0.0.1:{key_server.server_port}/",
+         "ca_file": str(key_server.pem_path), "key_refresh_s": 1}]))
+    cluster = make_cluster().up(**SETTINGS, token_issuers_file=tmp_path / "issuers.json")
+
+    def get_status():
+        return cluster.get("/metrics", token=create_outside_token(key), timeout=15).status_code
+
+    wait_until(lambda: get_status() == 200)
+    key_server.is_fast.clear()
+    wait_until(lambda: get_status() != 200 or key_server.is_delaying.is_set())
+    assert [get_status() for _ in range(10)] == [200] * 10
+    key_server.keys = None
+    key_server.is_fast.set()
+    wait_until(lambda: cluster.list_alarm_sources(ISSUER))
+    assert get_status() == 200
+    key_server.keys = []
+    wait_until(lambda: not cluster.list_alarm_sources(ISSUER))
+    assert get_status() == 401
+
+
+@pytest.mark.settings(catalog_members=1)
+def test_signing_key_with_a_wrong_private_number_is_refused(cluster):
+    private_number_offset = 50  # In the PKCS #8 encoding of a P-256 key.
+    path = cluster.directory / "secrets/signing_key.pem"
+    first_line, *lines, last_line = path.read_text().splitlines()
+    encoding = bytearray(base64.b64decode("".join(lines)))
+    encoding[private_number_offset] ^= 1
+    path.with_suffix(".new").write_text(f"{first_line}\n{base64.encodebytes(encoding).decode()}{last_line}\n")
+    path.with_suffix(".new").replace(path)
+    result = cluster.run_fta("token", "create", "--subject=alice", "--scope=fta.admin", check=False)
+    assert result.returncode != 0 and "does not match" in result.stderr
+    wait_until(lambda: cluster.list_alarm_sources("does not match") >= set(cluster.get_node_names("buffer")))
+    cluster.write_file("/file", b"content")
+
+
+class TlsCluster:
+    """A cluster that serves `certificate`, and whose tls_ca_file also trusts `other_authority`."""
+
+    def __init__(self, cluster, directory, other_authority="", **settings):
+        self.certificate, key = create_self_signed_certificate("good", 1, 365)
+        self.paths = {name: directory / name for name in ("tls_certificate_file", "tls_key_file", "tls_ca_file")}
+        self.good_contents = [self.certificate, key, self.certificate + other_authority]
+        self.write_files(*self.good_contents)
+        self.client_ca_file = str(directory / "client-ca.pem")
+        (directory / "client-ca.pem").write_text(self.certificate)
+        self.cluster = cluster.up(**SETTINGS, **self.paths, **settings)
+
+    def write_files(self, *contents):
+        for path, content in zip(self.paths.values(), contents):
+            path.write_text(content)
+
+    def wait_for_alarms(self, text, expected_sources):
+        def list_sources():
+            alarms = get_json(self.cluster.get("/api/admin/status", verify=self.client_ca_file))["alarms"]
+            return {alarm["source"] for alarm in alarms if text in alarm["message"]}
+        wait_until(lambda: list_sources() == set(expected_sources), 30, f"alarm {text!r} of {expected_sources}")
+
+    def restart_node(self, name, ready_message):
+        self.cluster.kill(name)
+        count = self.cluster.read_log(name).count(ready_message)
+        self.cluster.start(name)
+        wait_until(lambda: self.cluster.read_log(name).count(ready_message) > count, description=f"start of {name}")
+
+
+@pytest.mark.parametrize("options, cause", [({"usage": x509.ExtendedKeyUsageOID.CLIENT_AUTH}, "certificate purpose"),
+                                            ({"address": "127.0.0.2"}, "IP address mismatch")])
+def test_certificate_that_peers_reject_is_refused_also_after_a_restart(make_cluster, tmp_path, options, cause):
+    certificate, key = create_self_signed_certificate("unusable", 1, 365, **options)
+    tls = TlsCluster(cluster := make_cluster(), tmp_path, certificate)
+    tls.write_files(certificate, key)
+    tls.restart_node("catalog-0", "ready to accept connections")
+    tls.restart_node("buffer-0", "listens on")
+    assert fetch_served_certificates(cluster) == {tls.certificate}
+    tls.wait_for_alarms(cause, cluster.get_node_names())
+    assert cause in cluster.run_fta("cluster", "reload-certificates", check=False).stderr
+    tls.write_files(*tls.good_contents)
+    cluster.run_fta("cluster", "reload-certificates")
+    tls.wait_for_alarms(TLS_ALARM, [])
+
+
+def test_refused_authority_does_not_separate_the_nodes(make_cluster, tmp_path):
+    tls = TlsCluster(cluster := make_cluster(), tmp_path)
+    tls.paths["tls_ca_file"].write_text(create_self_signed_certificate("other", 1, 365)[0])
+    assert "does not verify" in cluster.run_fta("cluster", "reload-certificates", check=False).stderr
+    tls.wait_for_alarms("does not verify", cluster.get_node_names())
+    tls.restart_node("catalog-0", "ready to accept connections")  # Every node has to connect again.
+    tls.restart_node("tape-0", "listens on")
+    wait_until(lambda: cluster.put("/file", b"content", verify=tls.client_ca_file).ok)
+    wait_until(lambda: "TAPE" in cluster.get_archive_info(["/file"], verify=tls.client_ca_file)[0]["locality"])
