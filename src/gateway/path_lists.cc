@@ -2,41 +2,53 @@
 
 #include "common/api.h"
 #include "common/parallel.h"
-#include "common/strict_json.h"
 #include "gateway/paths.h"
 
 namespace fta::gateway {
 namespace {
 
-struct PathListBody {
-  std::optional<std::vector<json::value>> paths;
-  FTA_FIELDS(PathListBody, paths)
-};
+// Covers the list, and the trees and texts of the catalog call and of the response.
+size_t estimate_item_bytes(std::string_view text, std::string_view error_message) {
+  constexpr size_t kOverheadBytes = 400;
+  constexpr size_t kCopyCount = 6;
+  return kOverheadBytes + kCopyCount * get_escaped_size(text) + kCopyCount / 2 * get_escaped_size(error_message);
+}
 
 }  // namespace
 
+Status read_items(const Call& call, const ItemListFormat& format, const ItemHandler& handle_item) {
+  constexpr size_t kParserCopyCount = 2;  // Its stack, and the item.
+  const std::string body = FTA_TRY(call.exchange.read_body());
+  const ItemListSize size = FTA_TRY(parse_items(body, format));
+  FTA_TRY(call.exchange.charge_parsed_bytes(kParserCopyCount * size.max_item_text_bytes));
+  FTA_TRY(parse_items(body, format, handle_item));
+  return {};
+}
+
 Result<PathList> read_path_list(const Call& call, auth::Permission permission, UnknownMembers unknown_members) {
-  const auto convert =
-      unknown_members == UnknownMembers::reject ? from_strict_json<PathListBody> : from_json<PathListBody>;
-  const PathListBody body = FTA_TRY(call.exchange.read_json().and_then(convert));
-  if (!body.paths) return make_error(ErrorCode::invalid_argument, "the body has no \"paths\" array");
-  if (body.paths->size() > kMaxBulkPaths) {
-    return make_error(ErrorCode::too_large, "paths has {} entries; the limit is {}", body.paths->size(), kMaxBulkPaths);
+  // An operator can cancel files without a storage scope.
+  if (!call.principal.has_permission_anywhere(permission) && !call.principal.has_permission(auth::Permission::admin)) {
+    return make_error(ErrorCode::permission_denied, "the token of {} has no scope that grants '{}'",
+                      call.principal.subject, get_name(permission));
   }
   PathList list;
-  for (const json::value& item : *body.paths) {
+  const auto add_item = [&](const json::value& item, bool) -> Status {
     const size_t index = list.texts.size();
     const std::string& text = list.texts.emplace_back(get_item_text(item));
-    if (!item.is_string()) {
-      list.errors[index] = {ErrorCode::invalid_argument, "expected a string"};
-    } else if (auto path = authorize_path(call, text, permission)) {
+    Result<std::string> path = item.is_string() ? authorize_path(call, text, permission)
+                                                : make_error(ErrorCode::invalid_argument, "expected a string");
+    FTA_TRY(call.exchange.charge_parsed_bytes(estimate_item_bytes(text, path ? "" : path.error().message)));
+    if (path) {
       list.paths.push_back(std::move(*path));
       list.text_indexes.push_back(index);
     } else {
-      list.errors[index] = path.error();
+      list.errors[index] = std::move(path.error());
     }
-  }
-  if (permission != auth::Permission::poll) call.exchange.get_record().paths = list.paths;
+    return {};
+  };
+  FTA_TRY(read_items(call, {"paths", kMaxBulkPaths, unknown_members}, add_item));
+  if (permission == auth::Permission::poll) return list;
+  for (const std::string& path : list.paths) call.exchange.get_record().add_path(path);
   return list;
 }
 
@@ -48,6 +60,12 @@ Status respond_with_failures(const Call& call, json::object response, const Path
   }
   if (!failures.empty()) response["failed"] = std::move(failures);
   return call.exchange.respond_json(json::value(std::move(response)));
+}
+
+size_t get_escaped_size(std::string_view text) {
+  size_t size = text.size();
+  for (const unsigned char byte : text) size += 5 * size_t{byte < ' '} + size_t{byte == '"' || byte == '\\'};
+  return size;
 }
 
 std::string get_item_text(const json::value& item) {

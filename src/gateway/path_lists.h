@@ -4,13 +4,12 @@
 #include <map>
 
 #include "gateway/call.h"
+#include "gateway/item_parser.h"
 
 namespace fta::gateway {
 
 // The most paths in one catalog call, unless the request is atomic. This bounds how long a call holds its row locks.
 inline constexpr size_t kPartPathCount = 4000;
-
-enum class UnknownMembers { ignore, reject };
 
 // The items of a {"paths": [...]} body. A bad item fails alone.
 struct PathList {
@@ -20,6 +19,10 @@ struct PathList {
   std::vector<size_t> text_indexes;  // Of each of `paths`.
 };
 
+// Reads the body, validates it whole, and then passes each item to `handle_item`, which must charge what it keeps (see
+// Exchange::charge_parsed_bytes).
+Status read_items(const Call& call, const ItemListFormat& format, const ItemHandler& handle_item);
+
 // Only FTA's own calls reject other members of the body: clients of the Tape REST API may send them.
 Result<PathList> read_path_list(const Call& call, auth::Permission permission,
                                 UnknownMembers unknown_members = UnknownMembers::ignore);
@@ -27,6 +30,9 @@ Result<PathList> read_path_list(const Call& call, auth::Permission permission,
 // Sends `response`, with the member "failed" if `list` has errors. Without has_accepted_item, returns the first of them
 // instead, so that a client that reads only the status notices.
 Status respond_with_failures(const Call& call, json::object response, const PathList& list, bool has_accepted_item);
+
+// Returns an upper bound of the size of `text` inside a JSON string.
+size_t get_escaped_size(std::string_view text);
 
 // Returns a string's value, and the JSON of any other item.
 std::string get_item_text(const json::value& item);

@@ -246,7 +246,9 @@ Result<size_t> fill_buffer(const ReadFunction& read_some, std::span<char> buffer
 // The string grows with the bytes received, so that a declared length alone allocates little.
 Result<std::string> read_to_end(const ReadFunction& read_some, std::optional<int64_t> declared_bytes,
                                 size_t max_bytes) {
-  constexpr size_t kInitialBytes = 64 << 10;
+  constexpr size_t kIncrementBytes = 64 << 10;
+  constexpr size_t kMinReservingBytes = 1 << 20;
+  constexpr size_t kMaxReservedBytes = 64 << 20;
   const auto reject = [&] { return make_error(ErrorCode::too_large, "the body exceeds {} bytes", max_bytes); };
   const size_t limit_bytes = declared_bytes ? static_cast<size_t>(*declared_bytes) : max_bytes;
   if (limit_bytes > max_bytes) return reject();
@@ -254,8 +256,10 @@ Result<std::string> read_to_end(const ReadFunction& read_some, std::optional<int
   size_t size = 0;
   while (size == body.size()) {
     if (size > max_bytes) return reject();
+    // Each reallocation would leave a resident copy behind. Reserved pages take no memory until they are written.
+    if (size >= kMinReservingBytes) body.reserve(std::min(limit_bytes, kMaxReservedBytes) + 1);
     // One byte beyond the limit detects both the end of the body and an excess.
-    body.resize(std::min(std::max(kInitialBytes, 2 * size), std::max(limit_bytes, size)) + 1);
+    body.resize(std::min(size + kIncrementBytes, std::max(limit_bytes, size)) + 1);
     size += FTA_TRY(fill_buffer(read_some, std::span(body).subspan(size)));
   }
   body.resize(size);

@@ -1,5 +1,6 @@
 #include "http/exchange.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <strings.h>
 
@@ -12,16 +13,20 @@ namespace {
 
 // An unread body up to this size is discarded, and the connection is kept.
 constexpr int64_t kMaxDiscardedBytes = 64 << 10;
-constexpr int64_t kUnchargedBodyBytes = 64 << 10;  // max_connections bounds their total.
+constexpr int64_t kUnchargedBodyBytes = 64 << 10;
+constexpr int64_t kUnchargedParsedBytes = 256 << 10;
+constexpr int64_t kMinTrimmedBytes = 8 << 20;
 constexpr double kLingerIdleTimeoutS = 2;
 constexpr double kLingerTotalTimeoutS = 30;
 
 class ConnectionExchange final : public Exchange {
  public:
-  ConnectionExchange(Connection& connection, std::stop_token stop, std::atomic<int64_t>& free_body_bytes)
-      : connection_(connection), stop_(std::move(stop)), free_body_bytes_(free_body_bytes) {}
-
-  ~ConnectionExchange() override { release_buffered_bytes(); }
+  ConnectionExchange(Connection& connection, const ServerOptions& options, std::stop_token stop, MemoryBudgets& budgets)
+      : connection_(connection),
+        options_(options),
+        stop_(std::move(stop)),
+        buffered_charge_(budgets.free_buffered_bytes, kUnchargedBodyBytes),
+        parsed_charge_(budgets.free_parsed_bytes, kUnchargedParsedBytes) {}
 
   Status set_request(Head head, bool allows_keep_alive) {
     is_http_1_1_ = head.is_http_1_1;
@@ -98,7 +103,7 @@ class ConnectionExchange final : public Exchange {
 
   // Completes or aborts the response after a handler returned `result`. Returns true if another request can follow.
   bool finish_response(Status result) {
-    release_buffered_bytes();
+    release_memory();
     if (result && !has_begun_response()) result = make_error(ErrorCode::internal, "the handler sent no response");
     if (!result) record_error(result.error());
     if (!result && !has_begun_response()) result = respond_with_error(result.error());
@@ -118,19 +123,26 @@ class ConnectionExchange final : public Exchange {
  private:
   // Charging bytes as they arrive lets an idle sender hold nothing, and refusing instead of waiting cannot deadlock.
   Status charge_buffered_bytes(size_t byte_count) override {
-    const int64_t old_charge = get_charged_bytes();
-    buffered_bytes_ += static_cast<int64_t>(byte_count);
-    const int64_t increase = get_charged_bytes() - old_charge;
-    if (increase == 0 || (free_body_bytes_ -= increase) >= 0) return {};
-    release_buffered_bytes();
+    return buffered_charge_.add_bytes(byte_count) ? Status() : make_overload_error();
+  }
+
+  Status charge_parsed_bytes(size_t byte_count) override {
+    if (parsed_charge_.add_bytes(byte_count)) return {};
+    if (std::cmp_less_equal(parsed_charge_.get_peak_bytes(), options_.max_parsed_body_bytes))
+      return make_overload_error();
+    return make_error(ErrorCode::too_large, "processing the body needs more than {} bytes of memory; send fewer items",
+                      options_.max_parsed_body_bytes);
+  }
+
+  static Status make_overload_error() {
     return make_error(ErrorCode::unavailable, "the node is processing too many large request bodies");
   }
 
-  int64_t get_charged_bytes() const { return std::max<int64_t>(buffered_bytes_ - kUnchargedBodyBytes, 0); }
-
-  void release_buffered_bytes() {
-    if (get_charged_bytes() > 0) free_body_bytes_ += get_charged_bytes();
-    buffered_bytes_ = 0;
+  void release_memory() {
+    // glibc keeps freed memory in the arena of each thread, where the requests of other connections cannot use it.
+    if (buffered_charge_.get_peak_bytes() + parsed_charge_.get_peak_bytes() >= kMinTrimmedBytes) ::malloc_trim(0);
+    buffered_charge_.release_bytes();
+    parsed_charge_.release_bytes();
   }
 
   void record_error(const Error& error) {
@@ -158,9 +170,10 @@ class ConnectionExchange final : public Exchange {
   }
 
   Connection& connection_;
+  const ServerOptions& options_;
   std::stop_token stop_;
-  std::atomic<int64_t>& free_body_bytes_;
-  int64_t buffered_bytes_ = 0;
+  MemoryCharge buffered_charge_;
+  MemoryCharge parsed_charge_;
   Request request_;
   ExchangeRecord record_{.client_address = connection_.get_socket().get_peer_address()};
   bool is_http_1_1_ = true;
@@ -200,7 +213,17 @@ Result<std::string> Exchange::read_body(size_t max_bytes) {
   DigestVerifier verifier(claims);
   verifier.add_content(body);
   FTA_TRY(verifier.verify_content(compute_adler32(body), trailer_claims));
+  FTA_TRY(check_credential());
   return body;
+}
+
+// One of the counted characters precedes each key and value, which the parser's stack, the tree and a struct then hold.
+size_t Exchange::estimate_parsed_bytes(std::string_view json_text) {
+  constexpr size_t kBytesPerValue = 128;
+  constexpr size_t kTextCopyCount = 3;
+  const size_t value_count = std::ranges::count_if(
+      json_text, [](char byte) { return byte == '[' || byte == '{' || byte == ',' || byte == ':'; });
+  return kBytesPerValue * value_count + kTextCopyCount * json_text.size();
 }
 
 Status Exchange::send_response(const Response& response) {
@@ -209,7 +232,7 @@ Status Exchange::send_response(const Response& response) {
 }
 
 bool serve_request(Connection& connection, const Handler& handler, const ServerOptions& options,
-                   const std::stop_token& stop, bool allows_keep_alive, std::atomic<int64_t>& free_body_bytes) {
+                   const std::stop_token& stop, bool allows_keep_alive, MemoryBudgets& budgets) {
   connection.get_socket().set_timeout(options.idle_timeout_s);
   if (!connection.await_input()) return false;
   const double start_s = get_monotonic_s();
@@ -217,7 +240,7 @@ bool serve_request(Connection& connection, const Handler& handler, const ServerO
   Result<Head> head = connection.read_request_head();
   connection.get_socket().set_timeout(options.io_timeout_s);
 
-  ConnectionExchange exchange(connection, stop, free_body_bytes);
+  ConnectionExchange exchange(connection, options, stop, budgets);
   Status result =
       head ? exchange.set_request(std::move(*head), allows_keep_alive) : reject_head(exchange, head.error());
   if (head && result) result = call_handler(handler, exchange);

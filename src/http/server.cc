@@ -115,13 +115,13 @@ class ThreadedServer final : public Server {
       };
       ServerOptions options = options_;
       options.idle_timeout_s = options.head_timeout_s;
-      serve_request(connection, refuse_request, options, stop, false, free_body_bytes_);
+      serve_request(connection, refuse_request, options, stop, false, budgets_);
       return;
     }
     const Handler handle_request = [&](Exchange& exchange) {
       return handler_(exchange).map([&] { thread.is_evictable = false; });
     };
-    while (serve_request(connection, handle_request, options_, stop, true, free_body_bytes_)) continue;
+    while (serve_request(connection, handle_request, options_, stop, true, budgets_)) continue;
   }
 
   const ServerOptions options_;
@@ -129,7 +129,8 @@ class ThreadedServer final : public Server {
   const std::unique_ptr<Socket> listener_;
   const TlsContext tls_context_;
   const int port_;
-  mutable std::atomic<int64_t> free_body_bytes_ = static_cast<int64_t>(options_.max_buffered_body_bytes);
+  mutable MemoryBudgets budgets_{static_cast<int64_t>(options_.max_buffered_body_bytes),
+                                 static_cast<int64_t>(options_.max_parsed_body_bytes)};
   mutable std::mutex mutex_;
   std::condition_variable thread_finished_;
   std::list<ConnectionThread> running_threads_;

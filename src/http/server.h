@@ -13,6 +13,7 @@
 namespace fta::http {
 
 inline constexpr size_t kMaxJsonBodyBytes = 64 << 20;
+inline constexpr size_t kMaxRecordedPathBytes = 64 << 10;
 
 struct Request {
   std::string method;
@@ -44,7 +45,16 @@ struct ExchangeRecord {
   std::string source;  // The other end of a COPY or MOVE, without credentials.
   std::string destination;
   std::optional<int64_t> copied_bytes;
-  std::vector<std::string> paths;  // The accepted items of a bulk call that changes state.
+  // The accepted items of a bulk call that changes state. `paths` has only the first kMaxRecordedPathBytes.
+  std::vector<std::string> paths;
+  size_t path_count = 0;
+  size_t path_bytes = 0;
+
+  void add_path(const std::string& path) {
+    if (path_bytes < kMaxRecordedPathBytes) paths.push_back(path);
+    path_bytes += path.size();
+    ++path_count;
+  }
 };
 
 // One request and its response; used by one thread at a time. Connection failures are `unavailable` or `timeout`.
@@ -64,12 +74,22 @@ class Exchange {
   // The fields that follow a chunked body. Complete once a read has returned 0.
   virtual const Headers& get_trailers() const = 0;
   // Returns the whole body, verified against the request's integrity fields. Errors: those of DigestVerifier;
-  // too_large; unavailable beyond ServerOptions::max_buffered_body_bytes.
+  // too_large; unavailable beyond ServerOptions::max_buffered_body_bytes; those of check_credential.
   Result<std::string> read_body(size_t max_bytes = kMaxJsonBodyBytes);
   template <class T = json::value>
   Result<T> read_json(size_t max_bytes = kMaxJsonBodyBytes) {
-    return parse_json<T>(FTA_TRY(read_body(max_bytes)));
+    const std::string body = FTA_TRY(read_body(max_bytes));
+    FTA_TRY(charge_parsed_bytes(estimate_parsed_bytes(body)));
+    return parse_json<T>(body);
   }
+  // Counts memory that the handler derives from the body against ServerOptions::max_parsed_body_bytes, until the
+  // exchange ends. Errors: too_large if this exchange alone exceeds that, and otherwise unavailable.
+  virtual Status charge_parsed_bytes(size_t byte_count) = 0;
+
+  // A client can delay a body or a response beyond the validity of the credential in the head. `check` verifies it
+  // again.
+  void set_credential_check(std::function<Status()> check) { credential_check_ = std::move(check); }
+  Status check_credential() const { return credential_check_ ? credential_check_() : Status(); }
 
   // Starts a streamed response, chunked if `content_length` is empty. The head of a response with a length is sent with
   // the first write or when the handler returns. In a response to HEAD, writes are optional and discarded.
@@ -97,6 +117,9 @@ class Exchange {
  private:
   // Counts `byte_count` more bytes of read_body until the exchange ends.
   virtual Status charge_buffered_bytes(size_t byte_count) = 0;
+  static size_t estimate_parsed_bytes(std::string_view json_text);
+
+  std::function<Status()> credential_check_;
 };
 
 // A returned error becomes a problem response. If the response has begun, an error (or a return short of
@@ -134,6 +157,8 @@ struct ServerOptions {
   double io_timeout_s = 60;    // Without progress in a body.
   // Of the bodies that read_body has returned to running handlers, less the first 64 KiB of each.
   size_t max_buffered_body_bytes = 4 * kMaxJsonBodyBytes;
+  // Of what handlers have passed to charge_parsed_bytes, less the first 256 KiB of each.
+  size_t max_parsed_body_bytes = 8 * kMaxJsonBodyBytes;
   std::string tls_certificate_file;  // PEM. Empty for plain HTTP.
   std::string tls_key_file;
   bool allow_plaintext = false;  // Permits plain HTTP on an address other than loopback.

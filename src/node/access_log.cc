@@ -12,7 +12,6 @@ constexpr int kFileCount = 10;
 constexpr double kWriteIntervalS = 0.02;  // A process that is killed loses the lines of this interval.
 constexpr size_t kMaxQueuedBytes = 16 << 20;
 constexpr size_t kMaxTextBytes = 4096;  // The longest valid path.
-constexpr size_t kMaxPathListBytes = 64 << 10;
 constexpr double kAlarmDurationS = 300;
 
 bool is_routine_traffic(const http::Request& request, const http::ExchangeRecord& record) {
@@ -36,8 +35,8 @@ std::string format_line(const http::Request& request, const http::ExchangeRecord
   add_encoded_text("source", record.source);
   add_encoded_text("destination", record.destination);
   if (!record.paths.empty()) {
-    fmt::format_to(output, R"(,"path_count":{},"paths":[)", record.paths.size());
-    for (size_t index = 0; index < record.paths.size() && line.size() < kMaxPathListBytes; ++index) {
+    fmt::format_to(output, R"(,"path_count":{},"paths":[)", record.path_count);
+    for (size_t index = 0; index < record.paths.size() && line.size() < http::kMaxRecordedPathBytes; ++index) {
       fmt::format_to(output, R"({}"{}")", index == 0 ? "" : ",", http::encode_path(record.paths[index]));
     }
     line.push_back(']');
