@@ -1,6 +1,7 @@
 // Who sent a request, and what the scopes of its token allow.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,7 @@ struct Principal {
   std::vector<Grant> grants;
   std::string token_id;     // See compute_token_id. A signed URL has that of the token that obtained it.
   int64_t issued_at_s = 0;  // The token's `iat`, or 0.
+  std::optional<int64_t> revocation_version;  // See TokenClaims.
 
   // `path` must be canonical.
   bool has_permission(Permission permission, std::string_view path = "/") const;

@@ -19,7 +19,11 @@ struct Revocation {
   bool is_blocked = false;  // It also covers the tokens that the subject obtains after revoked_at_s.
   double revoked_at_s = 0;
   std::string revoked_by;
-  FTA_FIELDS(Revocation, kind, name, is_blocked, revoked_at_s, revoked_by)
+  // For a subject, it covers each token with a lower revocation_version, or without one and with an `iat` up to
+  // revoked_at_s + clock_skew_s. is_caller_revoked in revocations.sql applies the same rule.
+  int64_t version = 1;
+  double clock_skew_s = 0;
+  FTA_FIELDS(Revocation, kind, name, is_blocked, revoked_at_s, revoked_by, version, clock_skew_s)
 };
 
 }  // namespace fta::auth

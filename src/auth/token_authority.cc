@@ -25,7 +25,7 @@ constexpr size_t kMaxTokenBytes = 16 << 10;
 constexpr size_t kMaxSubjectBytes = 255;
 constexpr size_t kMaxCachedTokens = 8192;
 constexpr double kCacheLifetimeS = 60;  // Bounds the use of a token after its issuer has withdrawn the key.
-constexpr double kClockSkewS = 60;      // Applies to nbf, and to an outside issuer's iat.
+constexpr double kClockSkewS = 60;      // Applies to nbf.
 constexpr double kMaxLifetimeS = 1e10;
 
 struct JwtHeader {
@@ -38,14 +38,16 @@ struct JwtClaims {
   std::string iss, sub, scope;
   json::value aud;
   std::optional<double> exp, nbf, iat;
-  FTA_FIELDS(JwtClaims, iss, sub, scope, aud, exp, nbf, iat)
+  std::optional<int64_t> fta_revocation_version;
+  FTA_FIELDS(JwtClaims, iss, sub, scope, aud, exp, nbf, iat, fta_revocation_version)
 };
 
 // A URL's signature is this in hexadecimal, a dot, and the HMAC.
 struct UrlClaims {
   std::string sub, token_id;
   int64_t iat = 0, exp = 0;
-  FTA_FIELDS(UrlClaims, sub, token_id, iat, exp)
+  std::optional<int64_t> revocation_version;
+  FTA_FIELDS(UrlClaims, sub, token_id, iat, exp, revocation_version)
 };
 
 struct VerifiedToken {
@@ -92,6 +94,7 @@ Result<Principal> create_principal(const JwtClaims& claims, const IssuerConfig& 
   FTA_TRY(check_subject(claims.sub, is_own_issuer));
   Principal principal{is_own_issuer ? claims.sub : claims.iss + "#" + claims.sub};
   principal.issued_at_s = static_cast<int64_t>(std::clamp(claims.iat.value_or(0), 0.0, kMaxLifetimeS));
+  if (is_own_issuer) principal.revocation_version = claims.fta_revocation_version;
   principal.grants = FTA_TRY(parse_scopes(claims.scope, issuer.base_directory));
   std::erase_if(principal.grants, [&](const Grant& grant) {
     return (grant.permission == Permission::internal && !is_own_issuer) ||
@@ -126,6 +129,7 @@ class JwtAuthority final : public TokenAuthority {
                             {"scope", claims.scopes},
                             {"jti", generate_random_id()},
                             {"iat", std::llround(std::floor(now_s))}};
+    if (claims.revocation_version) payload["fta_revocation_version"] = *claims.revocation_version;
     if (claims.lifetime_s) {
       if (!(std::abs(*claims.lifetime_s) <= kMaxLifetimeS)) {
         return make_error(ErrorCode::invalid_argument, "lifetime_s {} exceeds {}", *claims.lifetime_s, kMaxLifetimeS);
@@ -153,7 +157,7 @@ class JwtAuthority final : public TokenAuthority {
   std::string sign_url(const Principal& principal, std::string_view method, std::string_view resource,
                        double lifetime_s) const override {
     const UrlClaims claims{principal.subject, principal.token_id, principal.issued_at_s,
-                           std::llround(std::ceil(get_unix_time_s() + lifetime_s))};
+                           std::llround(std::ceil(get_url_time_s() + lifetime_s)), principal.revocation_version};
     return format_signature(get_keys()->front(), boost::algorithm::hex_lower(format_json(claims)), method, resource);
   }
 
@@ -167,13 +171,18 @@ class JwtAuthority final : public TokenAuthority {
       return make_error(ErrorCode::unauthenticated, "the URL's signature is invalid for {}", method);
     }
     const auto claims = FTA_TRY(parse_json<UrlClaims>(boost::algorithm::unhex(encoded_claims)));
-    if (get_unix_time_s() >= static_cast<double>(claims.exp)) {
+    if (get_url_time_s() >= static_cast<double>(claims.exp)) {
       return make_error(ErrorCode::unauthenticated, "the URL's signature has expired");
     }
-    Principal principal{.subject = claims.sub, .token_id = claims.token_id, .issued_at_s = claims.iat};
+    Principal principal{.subject = claims.sub,
+                        .token_id = claims.token_id,
+                        .issued_at_s = claims.iat,
+                        .revocation_version = claims.revocation_version};
     if (!is_revoked(principal)) return principal;
     return make_error(ErrorCode::unauthenticated, "the token that obtained this URL has been revoked");
   }
+
+  void set_url_clock_offset(double offset_s) override { url_clock_offset_s_ = offset_s; }
 
   Status check_subject_issuer(std::string_view subject) const override {
     if (!is_outside_subject(subject)) return {};
@@ -188,13 +197,12 @@ class JwtAuthority final : public TokenAuthority {
   void set_revocations(const std::vector<Revocation>& revocations) override {
     const std::unique_lock lock(mutex_);
     revoked_token_ids_.clear();
-    revoked_until_s_.clear();
+    revocations_by_subject_.clear();
     for (const Revocation& revocation : revocations) {
       if (revocation.kind == RevocationKind::token) {
         revoked_token_ids_.insert(revocation.name);
       } else {
-        const double skew_s = is_outside_subject(revocation.name) ? kClockSkewS : 0;
-        revoked_until_s_[revocation.name] = revocation.is_blocked ? HUGE_VAL : revocation.revoked_at_s + skew_s;
+        revocations_by_subject_[revocation.name] = revocation;
       }
     }
   }
@@ -224,11 +232,23 @@ class JwtAuthority final : public TokenAuthority {
     return keys_;
   }
 
+  double get_url_time_s() const {
+    const double offset_s = url_clock_offset_s_;
+    return offset_s == 0 ? get_unix_time_s() : get_monotonic_s() + offset_s;
+  }
+
   bool is_revoked(const Principal& principal) const {
     const std::shared_lock lock(mutex_);
-    const auto subject = revoked_until_s_.find(principal.subject);
-    return revoked_token_ids_.contains(principal.token_id) ||
-           (subject != revoked_until_s_.end() && static_cast<double>(principal.issued_at_s) <= subject->second);
+    if (revoked_token_ids_.contains(principal.token_id)) return true;
+    const auto found = revocations_by_subject_.find(principal.subject);
+    if (found == revocations_by_subject_.end()) return false;
+    // A user can have had the subject of a node that was added later.
+    if (principal.subject.starts_with("node:") && principal.has_permission(Permission::internal)) return false;
+    const Revocation& revocation = found->second;
+    return revocation.is_blocked ||
+           (principal.revocation_version
+                ? *principal.revocation_version < revocation.version
+                : static_cast<double>(principal.issued_at_s) <= revocation.revoked_at_s + revocation.clock_skew_s);
   }
 
   Result<VerifiedToken> verify_with_cache(const std::string& token) const {
@@ -281,12 +301,13 @@ class JwtAuthority final : public TokenAuthority {
   const std::filesystem::path secrets_directory_;
   IssuerConfig own_issuer_;
   mutable std::map<std::string, Issuer> issuers_;
+  std::atomic<double> url_clock_offset_s_ = 0;
   std::mutex reload_mutex_;  // Guards key_file_stamp_. Acquired before mutex_.
   std::string key_file_stamp_;
   mutable std::shared_mutex mutex_;
   SigningKeys keys_;
   std::unordered_set<std::string> revoked_token_ids_;
-  std::unordered_map<std::string, double> revoked_until_s_;  // By subject: the latest `iat` that is revoked.
+  std::unordered_map<std::string, Revocation> revocations_by_subject_;
   mutable std::unordered_map<std::string, VerifiedToken> cache_;
 };
 

@@ -18,6 +18,9 @@ struct TokenClaims {
   std::string subject;
   std::string scopes;                        // Separated by spaces, e.g. "storage.read:/ fta.admin".
   std::optional<double> lifetime_s = 3'600;  // Empty for a token whose validity depends on no clock.
+  // Revocation::version of the subject's revocation, or 0 if it has none. It proves without a clock that the token is
+  // newer than that revocation, and older than any other. Empty if it is unknown.
+  std::optional<int64_t> revocation_version;
 };
 
 // Thread-safe.
@@ -45,6 +48,9 @@ class TokenAuthority {
   // sign_url with the same arguments, or if the principal's token has been revoked.
   virtual Result<Principal> verify_url(std::string_view signature, std::string_view method,
                                        std::string_view resource) const = 0;
+  // Makes signed URLs follow the clock get_monotonic_s() + `offset_s`, which all nodes share. Zero selects this
+  // machine's.
+  virtual void set_url_clock_offset(double offset_s) = 0;
 
   // Fails with `invalid_argument` if `subject` is ISSUER#SUB, and no outside issuer has that name.
   virtual Status check_subject_issuer(std::string_view subject) const = 0;

@@ -296,7 +296,10 @@ TEST_F(TokenTest, OutsideSubjectNeedsAConfiguredIssuer) {
 }
 
 TEST_F(TokenTest, RevokedSubjectKeepsOnlyLaterTokensUnlessItIsBlocked) {
-  Revocation revocation{.kind = RevocationKind::subject, .name = std::string(kIssuer) + "#user", .revoked_at_s = 100.5};
+  Revocation revocation{.kind = RevocationKind::subject,
+                        .name = std::string(kIssuer) + "#user",
+                        .revoked_at_s = 100.5,
+                        .clock_skew_s = 60};
   const std::string later_token = create_outside_token({{"iat", 161}});
   authority->set_revocations({revocation});
   EXPECT_THAT(get_rejection(create_outside_token({{"iat", 100}})), HasSubstr("revoked"));

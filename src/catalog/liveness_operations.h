@@ -25,7 +25,8 @@ struct HeartbeatAnswer {
   bool has_orders = false;
   bool needs_report = false;        // This server has none yet.
   int64_t revocations_version = 0;  // Changes with the answer to ListRevocations. Zero: that has always been empty.
-  FTA_FIELDS(HeartbeatAnswer, has_node_changes, has_orders, needs_report, revocations_version)
+  int64_t unix_time_s = 0;          // The server's clock.
+  FTA_FIELDS(HeartbeatAnswer, has_node_changes, has_orders, needs_report, revocations_version, unix_time_s)
 };
 
 // Keeps the lease, or renews it after expiry; mounts and uploads that the expiry ended stay ended. Fails with `fenced`

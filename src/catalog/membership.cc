@@ -152,6 +152,8 @@ void Membership::send_heartbeat() {
   if (has_save_failed_) report.alarms.push_back("cannot write " + state_path_.native());
   const Result<HeartbeatAnswer> response = deliver_report(report);
   if (response) {
+    if (response->unix_time_s > 0)
+      catalog_clock_offset_s_ = static_cast<double>(response->unix_time_s) - get_monotonic_s();
     revocations_version_ = response->revocations_version;
     has_orders_ = response->has_orders;
     if (response->has_node_changes) wake_ups_.notify_listeners(WakeUp::nodes);

@@ -68,6 +68,8 @@ class Membership {
 
   // HeartbeatAnswer::revocations_version of the last heartbeat. Negative until one has been answered.
   int64_t get_revocations_version() const { return revocations_version_; }
+  // The primary's Unix time less get_monotonic_s(), to about a second. Zero until a heartbeat has told it.
+  double get_catalog_clock_offset_s() const { return catalog_clock_offset_s_; }
 
   // HeartbeatAnswer::has_orders of the last heartbeat.
   bool has_orders() const { return has_orders_; }
@@ -92,6 +94,7 @@ class Membership {
   std::atomic<bool> has_orders_ = false;
   std::atomic<double> woken_at_s_ = 0;
   std::atomic<int64_t> revocations_version_ = -1;
+  std::atomic<double> catalog_clock_offset_s_ = 0;
   std::atomic<bool> has_save_failed_ = false;
   std::filesystem::path state_path_;
   std::string saved_state_;

@@ -78,9 +78,10 @@ class Liveness final : public Extension {
   Result<std::string> answer_heartbeat(const std::string& request) {
     auto heartbeat = FTA_TRY(parse_json<catalog::SendHeartbeat>(request));
     std::unique_lock lock(mutex_);
-    const catalog::HeartbeatAnswer answer = FTA_TRY(table_.record_heartbeat(std::move(heartbeat), get_monotonic_s()));
+    catalog::HeartbeatAnswer answer = FTA_TRY(table_.record_heartbeat(std::move(heartbeat), get_monotonic_s()));
     wake_schedulers();
     lock.unlock();
+    answer.unix_time_s = static_cast<int64_t>(get_unix_time_s());
     return format_json(answer);
   }
 

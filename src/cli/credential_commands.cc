@@ -6,7 +6,6 @@
 #include "auth/token_authority.h"
 #include "catalog/revocation_operations.h"
 #include "cli/admin_calls.h"
-#include "common/clock.h"
 #include "launcher/credentials.h"
 
 namespace fta::cli {
@@ -19,6 +18,7 @@ void add_create_command(CLI::App& token, CommandSet& commands) {
       token, "create", "Print a token from the cluster's own issuer; needs --dir", [&]() -> Status {
         const ClusterConfig config = FTA_TRY(mark_as_local(launcher::read_cluster_config(commands.get_directory())));
         claims.scopes = boost::join(scopes, " ");
+        claims.revocation_version = launcher::fetch_revocation_version(config, claims.subject);
         fmt::print("{}\n", FTA_TRY(FTA_TRY(mark_as_local(auth::TokenAuthority::load(config)))->create_token(claims)));
         return {};
       });
@@ -57,7 +57,6 @@ void add_token_selection(CLI::App& command, Operation& operation) {
 }
 
 Status revoke_tokens(const catalog::RevokeTokens& operation, const Session& session) {
-  constexpr double kIssueTimeResolutionS = 1;
   const auth::Revocation revocation = FTA_TRY(session.client.call_admin(operation));
   const char* selection = "token";
   const char* note = "";
@@ -68,7 +67,6 @@ Status revoke_tokens(const catalog::RevokeTokens& operation, const Session& sess
     } else if (!revocation.is_blocked) {
       note = ", and those of the next minute, because the issuer's clock can be ahead";
     }
-    sleep_for(kIssueTimeResolutionS);  // A token created after this command must have a later `iat`.
   }
   session.print_outcome(to_json(revocation), fmt::format("Revoked {} {}{}", selection, revocation.name, note));
   return {};

@@ -79,6 +79,11 @@ Result<std::unique_ptr<http::Stream>> open_content(const http::Client& client, A
     const http::Response response = FTA_TRY(stream->read_response(kMaxProblemBytes));
     if (response.status == 416)
       return state.restart_download(ErrorCode::unavailable, "the file was replaced by a shorter one");
+    // A signed URL can expire early, as after a step of the catalog's clock. The next attempt checks the token itself.
+    if (response.status == 401 && attempt.redirect_count > 0) {
+      return make_error(ErrorCode::unavailable, "the redirect failed: {}",
+                        http::parse_problem_response(response).message);
+    }
     if (!attempt.follow_redirect(response)) return tl::unexpected(http::parse_problem_response(response));
   }
 }

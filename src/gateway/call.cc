@@ -67,6 +67,7 @@ Status StreamedResponse::append(std::string_view text) {
   constexpr size_t kChunkBytes = 256 << 10;
   response_.body += text;
   if (response_.body.size() < kChunkBytes) return {};
+  FTA_TRY(exchange_.check_credential());
   if (!exchange_.has_begun_response()) FTA_TRY(exchange_.begin_response(response_.status, response_.headers, {}));
   FTA_TRY(exchange_.write(response_.body));
   response_.body.clear();
@@ -74,6 +75,7 @@ Status StreamedResponse::append(std::string_view text) {
 }
 
 Status StreamedResponse::finish_body() {
+  FTA_TRY(exchange_.check_credential());
   if (!exchange_.has_begun_response()) return exchange_.send_response(response_);
   return response_.body.empty() ? Status() : exchange_.write(response_.body);
 }

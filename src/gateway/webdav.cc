@@ -41,6 +41,7 @@ Status handle_mkcol(const Call& call) {
   if (char byte = 0; FTA_TRY(call.exchange.read_some({&byte, 1})) > 0) {
     return call.respond_with_error({ErrorCode::invalid_argument, "MKCOL takes no body"}, 415);
   }
+  FTA_TRY(call.exchange.check_credential());
   const auto outcome = call.gateway.get_catalog().call(catalog::MakeDirectory{FTA_TRY(call.get_identity()), call.path});
   if (outcome) return call.exchange.send_response({201});
   if (outcome.error().code == ErrorCode::already_exists) return call.respond_with_error(outcome.error(), 405);

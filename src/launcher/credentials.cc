@@ -1,6 +1,8 @@
 #include "launcher/credentials.h"
 
 #include "auth/signing_keys.h"
+#include "catalog/catalog.h"
+#include "catalog/revocation_operations.h"
 #include "catalog_member/member_certificates.h"
 #include "common/clock.h"
 #include "common/file_stamp.h"
@@ -55,10 +57,21 @@ Status reload_certificates(const fs::path& directory) {
   return copy_member_certificates(host).map(wait_for_reload);
 }
 
+std::optional<int64_t> fetch_revocation_version(const ClusterConfig& config, const std::string& subject) {
+  constexpr double kTimeoutS = 5;
+  const auto revocations = catalog::Catalog(config).call(catalog::ListRevocations{}, kTimeoutS);
+  if (!revocations) return std::nullopt;
+  for (const auth::Revocation& revocation : *revocations) {
+    if (revocation.kind == auth::RevocationKind::subject && revocation.name == subject) return revocation.version;
+  }
+  return 0;
+}
+
 Status renew_admin_token(const fs::path& directory) {
   const File lock = FTA_TRY(Host::lock(directory));
   Host host = FTA_TRY(Host::open(directory));
-  host.get_status().admin_token = FTA_TRY(get_admin_token(host.get_config()));
+  host.get_status().admin_token =
+      FTA_TRY(get_admin_token(host.get_config(), "", fetch_revocation_version(host.get_config(), kAdminSubject)));
   return host.save_status();
 }
 

@@ -10,6 +10,9 @@ Status copy_member_certificates(Host& host);
 // The same for a caller that does not hold the directory's lock.
 Status reload_certificates(const std::filesystem::path& directory);
 
+// Returns TokenClaims::revocation_version for a new token of `subject`, or nothing if the catalog does not answer.
+std::optional<int64_t> fetch_revocation_version(const ClusterConfig& config, const std::string& subject);
+
 // Replaces the token in cluster.json with one from the active key.
 Status renew_admin_token(const std::filesystem::path& directory);
 

@@ -27,10 +27,11 @@ Result<std::string> find_sibling_program(const std::string& name) {
 
 }  // namespace
 
-Result<std::string> get_admin_token(const ClusterConfig& config, const std::string& previous_token) {
+Result<std::string> get_admin_token(const ClusterConfig& config, const std::string& previous_token,
+                                    std::optional<int64_t> revocation_version) {
   const auto authority = FTA_TRY(auth::TokenAuthority::load(config));
   if (authority->verify_token(previous_token)) return previous_token;
-  return authority->create_token({.subject = "admin", .scopes = kAdminScopes, .lifetime_s = std::nullopt});
+  return authority->create_token({kAdminSubject, kAdminScopes, /*lifetime_s=*/std::nullopt, revocation_version});
 }
 
 Result<Host> Host::open(const std::filesystem::path& directory) {

@@ -8,8 +8,11 @@
 
 namespace fta::launcher {
 
+inline constexpr const char* kAdminSubject = "admin";
+
 // Returns `previous_token` if its key is still accepted, so that clients can go on using it, or else a new token.
-Result<std::string> get_admin_token(const ClusterConfig& config, const std::string& previous_token = {});
+Result<std::string> get_admin_token(const ClusterConfig& config, const std::string& previous_token = {},
+                                    std::optional<int64_t> revocation_version = {});
 
 class Host {
  public:

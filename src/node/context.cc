@@ -10,8 +10,12 @@ void record_principal(http::Exchange& exchange, const auth::Principal& principal
 }
 
 Result<std::shared_ptr<const auth::Principal>> NodeContext::authenticate_request(http::Exchange& exchange) const {
-  auto principal = tokens.authenticate_bearer(exchange.get_request().headers.get("Authorization"));
-  if (principal) record_principal(exchange, **principal);
+  const auto authenticate = [&authority = tokens, &exchange] {
+    return authority.authenticate_bearer(exchange.get_request().headers.get("Authorization"));
+  };
+  auto principal = FTA_TRY(authenticate());
+  record_principal(exchange, *principal);
+  exchange.set_credential_check([authenticate] { return authenticate().map([](const auto&) {}); });
   return principal;
 }
 

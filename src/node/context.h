@@ -25,7 +25,8 @@ struct NodeContext {
 
   catalog::Catalog& get_catalog() const { return membership.get_catalog(); }
 
-  // Verifies the request's bearer token, and records its user for the access log.
+  // Verifies the request's bearer token, now and in Exchange::check_credential, and records its user for the access
+  // log.
   Result<std::shared_ptr<const auth::Principal>> authenticate_request(http::Exchange& exchange) const;
 
   // Adds a route (see Router::add_route) that requires `permission` on "/".

@@ -22,6 +22,7 @@ Status Credentials::refresh_keys() {
 Status Credentials::refresh_revocations(catalog::Membership& membership) {
   const int64_t version = membership.get_revocations_version();
   if (version < 0) return make_error(ErrorCode::unavailable, "no heartbeat has been answered yet");
+  tokens_.set_url_clock_offset(membership.get_catalog_clock_offset_s());
   if (version == revocations_version_) return {};
   tokens_.set_revocations(FTA_TRY(membership.get_catalog().call(catalog::ListRevocations{})));
   revocations_version_ = version;

@@ -15,7 +15,8 @@ class Credentials {
 
   // Reloads the key file, and gives the client an fta.internal token from the active key.
   Status refresh_keys();
-  // Loads the list if the last heartbeat announced another version. Fails with `unavailable` before the first one.
+  // Takes the catalog's clock from the last heartbeat, and loads the list if that announced another version. Fails with
+  // `unavailable` before the first one.
   Status refresh_revocations(catalog::Membership& membership);
 
  private:

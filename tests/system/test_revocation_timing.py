@@ -1,0 +1,120 @@
+"""Neither an open request, a node's outdated list nor clock skew lets a token act after its revocation or expiry."""
+
+import contextlib
+import http.client
+import json
+import os
+import pathlib
+import shutil
+import subprocess
+import sys
+import urllib.parse
+
+import pytest
+import requests
+
+from harness import BIN_DIRECTORY, check_problem, wait_until
+from test_credentials import get_statuses, wait_for_status
+
+sys.path.append(str(pathlib.Path(__file__).parents[1] / "checker"))
+import fake_clocks  # noqa: E402
+
+pytestmark = pytest.mark.settings(catalog_members=1)
+
+
+@pytest.fixture
+def make_clock_environment(tmp_path):
+    fake_clocks.install_fake_clocks(tmp_path / "clocks", BIN_DIRECTORY)
+    environment = os.environ | {
+        "LD_PRELOAD": str(tmp_path / "clocks/libfaketime.so"), "NO_FAKE_STAT": "1", "FAKETIME_DISABLE_SHM": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+        "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    yield lambda clock_offset: environment | {"FAKETIME": clock_offset}
+    shutil.rmtree(tmp_path / "clocks")
+
+
+def open_call(cluster, token, method, path, body):
+    """Returns once the node has authorized the head. The result sends `body`, and returns the status."""
+    connection = http.client.HTTPConnection(urllib.parse.urlsplit(cluster.endpoints[0]).netloc, timeout=60)
+    connection.putrequest(method, path)
+    for header in [("Authorization", f"Bearer {token}"), ("Transfer-Encoding", "chunked"), ("Expect", "100-continue")]:
+        connection.putheader(*header)
+    connection.endheaders()
+    assert connection.sock.recv(4096) == b"HTTP/1.1 100 Continue\r\n\r\n"
+
+    def finish_call():
+        with contextlib.closing(connection):
+            text = json.dumps(body).encode()
+            connection.send((b"%x\r\n%s\r\n" % (len(text), text) if body else b"") + b"0\r\n\r\n")
+            return connection.getresponse().status
+    return finish_call
+
+
+@pytest.mark.parametrize("lifetime", ["1h", "8s"], ids=["revoked", "expired"])
+def test_open_call_is_authorized_again_after_its_body(shared_cluster, directory, lifetime):
+    cluster, path, subject = shared_cluster, f"{directory}/file", directory[1:]
+    cluster.write_file(path, b"content")
+    token = cluster.run_fta("token", "create", "--subject", subject, "--lifetime", lifetime, "--scope=fta.admin",
+                            "--scope=storage.modify:/", "--scope=storage.stage:/").stdout.strip()
+    calls = [open_call(cluster, token, *call) for call in [
+        ("POST", "/api/v1/stage", {"files": [{"path": path}]}), ("POST", "/api/v1/delete", {"paths": [path]}),
+        ("PROPFIND", directory, None), ("MKCOL", f"{directory}/new", None),
+        ("POST", "/api/admin/remove_revocation", {"kind": "subject", "name": subject})]]
+    if lifetime == "1h":
+        cluster.run_fta("token", "revoke", "--subject", subject)
+    wait_for_status(cluster, token, 401)
+    assert [finish_call() for finish_call in calls] == [401] * len(calls)
+    assert cluster.read_file(path) == b"content"
+
+
+@pytest.mark.parametrize("kind", ["subject", "token"])
+def test_revoked_token_changes_no_revocation_before_the_nodes_know(shared_cluster, directory, kind):
+    cluster, subject = shared_cluster, directory[1:]
+    token = cluster.create_token(subject, "fta.admin")
+    assert cluster.get("/metrics", token=token).ok
+    token_id, = wait_until(lambda: [line["token_id"] for line in cluster.read_access_log() if line["user"] == subject])
+    selection = {"kind": kind, "name": subject if kind == "subject" else token_id}
+    # The transaction restores the list's version, so the nodes do not load the list.
+    cluster.query_catalog(
+        "SELECT revoke_tokens(%s); UPDATE cluster SET revocations_version = %s",
+        json.dumps(selection | {"is_blocked": False, "identity": {"user": "admin", "key": subject}}),
+        cluster.query_catalog("SELECT revocations_version FROM cluster")[0][0])
+    for operation, body in [("remove_revocation", selection), ("revoke_tokens", {"kind": "subject", "name": "admin"})]:
+        check_problem(cluster.request("POST", f"/api/admin/{operation}", json=body, token=token), 401, "revoked")
+    names = [row["name"] for row in cluster.run_fta_json("token", "revocations")]
+    assert selection["name"] in names and "admin" not in names
+
+
+def test_subject_revocation_does_not_depend_on_the_issuing_clock(shared_cluster, make_clock_environment):
+    def create_token(clock_offset):
+        return shared_cluster.run_fta("token", "create", "--subject=alice", "--scope=storage.read:/",
+                                      env=make_clock_environment(clock_offset)).stdout.strip()
+    earlier_token = create_token("+1h")
+    assert get_statuses(shared_cluster, earlier_token) == {200}
+    for _ in range(2):
+        shared_cluster.run_fta("token", "revoke", "--subject", "alice")
+        later_token = create_token("-1h")
+        wait_for_status(shared_cluster, earlier_token, 401)
+        assert get_statuses(shared_cluster, later_token) == {200}
+        earlier_token = later_token
+
+
+def test_user_whose_name_starts_like_a_node_subject_can_be_revoked(shared_cluster):
+    token = shared_cluster.create_token("node:detector", "storage.read:/")
+    shared_cluster.run_fta("token", "revoke", "--subject", "node:detector")
+    wait_for_status(shared_cluster, token, 401)
+
+
+@pytest.mark.settings(redirect_threshold_bytes=1)
+def test_redirect_of_a_node_with_a_slow_clock_is_valid(cluster, make_clock_environment):
+    cluster.run_fta("node", "drain", "buffer-0")
+    cluster.kill("buffer-0")
+    cluster.write_file("/file", content := bytes(500_000))
+    command = [BIN_DIRECTORY / "ftad", "--config", cluster.directory / "ftad.json", "--node", "buffer-0"]
+    with subprocess.Popen(command, env=make_clock_environment("-1h")) as node:
+        try:
+            cluster.wait_until_healthy("buffer-0")
+            url = wait_until(lambda: cluster.get("/file", endpoint=0, allow_redirects=False).headers.get("Location"))
+            assert requests.get(url).content == content
+        finally:
+            node.terminate()
