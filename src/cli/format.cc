@@ -89,8 +89,7 @@ std::string format_table(const json::array& rows) {
 
 std::string escape_for_terminal(std::string_view text) {
   // The archive's paths can contain the C1 controls, U+0080 to U+009F, which terminals obey too.
-  const auto is_c1_control = [](char lead, char next) { return lead == '\xc2' && static_cast<uint8_t>(next) < 0xa0; };
-  const bool is_safe = is_printable_text(text) && std::ranges::adjacent_find(text, is_c1_control) == text.end();
+  const bool is_safe = is_printable_text(text) && !has_c1_control(text);
   return is_safe ? std::string(text) : fmt::format("{:?}", text);
 }
 

@@ -17,6 +17,11 @@ bool is_printable_text(std::string_view text) {
   return true;
 }
 
+bool has_c1_control(std::string_view text) {
+  const auto is_c1_control = [](char lead, char next) { return lead == '\xc2' && static_cast<uint8_t>(next) < 0xa0; };
+  return std::ranges::adjacent_find(text, is_c1_control) != text.end();
+}
+
 Result<std::string> normalize_path(std::string_view path) {
   const auto code = ErrorCode::invalid_argument;
   if (path.size() > kMaxPathBytes)

@@ -22,4 +22,8 @@ bool is_within_directory(std::string_view path, std::string_view directory);
 // True if `text` is valid UTF-8 without control characters, and so is safe in the catalog, XML, headers and logs.
 bool is_printable_text(std::string_view text);
 
+// True if valid UTF-8 `text` has one of U+0080 to U+009F. is_printable_text accepts these, because stored names have
+// them.
+bool has_c1_control(std::string_view text);
+
 }  // namespace fta

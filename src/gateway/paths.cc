@@ -29,6 +29,11 @@ Status check_not_reserved(std::string_view path) {
   return {};
 }
 
+Status check_new_path(std::string_view path) {
+  if (!has_c1_control(path)) return {};
+  return make_error(ErrorCode::invalid_argument, "path {:?} contains a control character", path);
+}
+
 constexpr char kEncodedSpellingPrefix = '\x01';
 
 std::string encode_spelling(const std::string& text) {

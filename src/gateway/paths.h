@@ -18,6 +18,9 @@ Result<std::string> parse_url_path(std::string_view url);
 // Returns permission_denied if canonical `path` lies under a prefix that the API itself uses.
 Status check_not_reserved(std::string_view path);
 
+// Returns invalid_argument if canonical `path` is valid only for an entry that exists already.
+Status check_new_path(std::string_view path);
+
 // The catalog cannot store NUL, and takes an empty spelling for the canonical one, so such text is stored as JSON.
 std::string encode_spelling(const std::string& text);
 std::string decode_spelling(const std::string& spelling);

@@ -7,6 +7,7 @@
 #include "common/fault_point.h"
 #include "common/path.h"
 #include "gateway/header_fields.h"
+#include "gateway/paths.h"
 #include "tape/format.h"
 
 namespace fta::gateway {
@@ -226,6 +227,7 @@ Status check_gateway_speed(const Call& call) {
 
 Result<catalog::UploadOutcome> receive_file(const Call& call) {
   FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
+  FTA_TRY(check_new_path(call.path));
   if (!call.get_header("Content-Range").empty()) {
     return make_error(ErrorCode::invalid_argument, "PUT does not support Content-Range: a file is written whole");
   }

@@ -9,6 +9,7 @@
 #include "common/clock.h"
 #include "common/host_patterns.h"
 #include "gateway/get_file.h"
+#include "gateway/paths.h"
 #include "gateway/put_file.h"
 
 namespace fta::gateway {
@@ -64,6 +65,7 @@ class Transfer {
 
   Status pull_file() {
     FTA_TRY(call_.principal.require_permission(auth::Permission::create, call_.path));
+    FTA_TRY(check_new_path(call_.path));
     FTA_TRY(check_url(remote_.url));
     const bool is_exclusive = FTA_TRY(call_.forbids_overwrite());
     const IntegrityClaims claims = FTA_TRY(parse_caller_claims());

@@ -38,6 +38,7 @@ Status handle_mkcol(const Call& call) {
   if (!call.principal.has_permission_at_or_below(auth::Permission::create, call.path)) {
     return call.principal.require_permission(auth::Permission::create, call.path);
   }
+  FTA_TRY(check_new_path(call.path));
   if (char byte = 0; FTA_TRY(call.exchange.read_some({&byte, 1})) > 0) {
     return call.respond_with_error({ErrorCode::invalid_argument, "MKCOL takes no body"}, 415);
   }
@@ -53,6 +54,7 @@ Status handle_move(const Call& call) {
   if (!destination) return make_error(ErrorCode::invalid_argument, "Destination: {}", destination.error().message);
   call.exchange.get_record().destination = *destination;
   FTA_TRY(check_not_reserved(*destination));
+  FTA_TRY(check_new_path(*destination));
   FTA_TRY(call.principal.require_move_permission(call.path, *destination));
   const bool is_exclusive = FTA_TRY(call.forbids_overwrite());
   const bool may_replace = !is_exclusive && call.principal.has_permission(auth::Permission::modify, *destination);
