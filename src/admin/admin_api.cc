@@ -99,9 +99,16 @@ Result<json::value> change_names(catalog::Catalog& catalog, Operation operation)
 }
 
 template <class Operation>
-Result<json::value> call_operation(catalog::Catalog& catalog, const Operation& operation) {
+Result<json::value> call_operation(catalog::Catalog& catalog, const Operation& operation,
+                                   const auth::Principal& principal) {
   if constexpr (NameListChange<Operation>) {
     return change_names(catalog, operation);
+  } else if constexpr (std::same_as<Operation, catalog::RevokeTokens> ||
+                       std::same_as<Operation, catalog::RemoveRevocation>) {
+    json::value request = to_json(operation);
+    request.get_object()["caller"] = to_json(catalog::RevocationCaller{
+        principal.subject, principal.token_id, principal.issued_at_s, principal.revocation_version});
+    return catalog.call_function(Operation::kFunction, Operation::kLane, json::serialize(request));
   } else if constexpr (std::same_as<Operation, catalog::RepairNames>) {
     return to_json(FTA_TRY(catalog.call(operation, kRepairNamesTimeoutS)));
   } else {
@@ -117,7 +124,7 @@ void add_operator_routes(const node::NodeContext& context, Effect effect) {
       if constexpr (std::same_as<Operation, catalog::RevokeTokens>) {
         FTA_TRY(context.tokens.check_subject_issuer(operation.name));
       }
-      const json::value response = FTA_TRY(call_operation(context.get_catalog(), operation));
+      const json::value response = FTA_TRY(call_operation(context.get_catalog(), operation, principal));
       if (effect == Effect::change) {
         spdlog::info("operator call: user={:?} function={} request={}", principal.subject, Operation::kFunction,
                      format_json(operation));

@@ -6,6 +6,16 @@
 
 namespace fta::catalog {
 
+// The gateway adds this to RevokeTokens and RemoveRevocation as the member `caller`. They fail with `unauthenticated`
+// if that token is revoked. See auth::Principal.
+struct RevocationCaller {
+  std::string subject;
+  std::string token_id;
+  int64_t issued_at_s = 0;
+  std::optional<int64_t> revocation_version;
+  FTA_FIELDS(RevocationCaller, subject, token_id, issued_at_s, revocation_version)
+};
+
 // A repeat for a subject also covers the tokens issued in between. It does not lift a block.
 struct RevokeTokens {
   FTA_OPERATION(revoke_tokens, single, auth::Revocation)

@@ -79,7 +79,8 @@ def test_revoked_token_changes_no_revocation_before_the_nodes_know(shared_cluste
         "SELECT revoke_tokens(%s); UPDATE cluster SET revocations_version = %s",
         json.dumps(selection | {"is_blocked": False, "identity": {"user": "admin", "key": subject}}),
         cluster.query_catalog("SELECT revocations_version FROM cluster")[0][0])
-    for operation, body in [("remove_revocation", selection), ("revoke_tokens", {"kind": "subject", "name": "admin"})]:
+    for operation, body in [("remove_revocation", selection),
+                            ("revoke_tokens", {"kind": "subject", "name": "admin", "is_blocked": False})]:
         check_problem(cluster.request("POST", f"/api/admin/{operation}", json=body, token=token), 401, "revoked")
     names = [row["name"] for row in cluster.run_fta_json("token", "revocations")]
     assert selection["name"] in names and "admin" not in names

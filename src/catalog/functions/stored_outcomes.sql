@@ -18,5 +18,6 @@ BEGIN
   END IF;
   RETURN jsonb_build_object('identity', jsonb_set(
     arguments->'identity', '{key}',
-    to_jsonb(concat_ws(E'\n', arguments#>>'{identity,key}', operation, md5((arguments - 'identity')::text)))));
+    to_jsonb(concat_ws(E'\n', arguments#>>'{identity,key}', operation,
+                       md5((arguments - 'identity' - 'caller')::text)))));  -- A repeat can have a renewed token.
 END $$;
