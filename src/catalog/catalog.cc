@@ -15,6 +15,8 @@ UserScope::UserScope(std::string user) : previous_user_(std::exchange(current_us
 
 UserScope::~UserScope() { current_user = std::move(previous_user_); }
 
+std::string UserScope::get_current_user() { return current_user; }
+
 Catalog::Catalog(const ClusterConfig& config, CatalogOptions options)
     : transport_(std::make_unique<Transport>(config, std::move(options))),
       default_timeout_s_(config.settings.catalog_wait_s) {}

@@ -34,6 +34,9 @@ class UserScope {
   UserScope(const UserScope&) = delete;
   UserScope& operator=(const UserScope&) = delete;
 
+  // Returns the calling thread's user, for the scope of a thread that works on its behalf.
+  static std::string get_current_user();
+
  private:
   std::string previous_user_;
 };

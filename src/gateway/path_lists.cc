@@ -78,10 +78,21 @@ Result<std::string> authorize_path(const Call& call, std::string_view text, auth
   return path;
 }
 
-Status process_in_parts(size_t item_count, const std::function<Status(size_t begin, size_t end)>& process) {
+Status process_in_parts(size_t item_count, const std::function<Status(size_t begin, size_t end)>& process,
+                        const std::function<size_t(size_t index)>& get_item_bytes) {
   constexpr int kMaxThreadCount = 3;
-  return run_in_parallel((item_count + kPartPathCount - 1) / kPartPathCount, kMaxThreadCount, [&](size_t index) {
-    return process(index * kPartPathCount, std::min((index + 1) * kPartPathCount, item_count));
+  constexpr size_t kPartBytes = 4 << 20;
+  std::vector<size_t> boundaries{0};
+  for (size_t end = 1, part_bytes = 0; end <= item_count; ++end) {
+    if (get_item_bytes) part_bytes += get_item_bytes(end - 1);
+    if (end < item_count && end - boundaries.back() < kPartPathCount && part_bytes < kPartBytes) continue;
+    boundaries.push_back(end);
+    part_bytes = 0;
+  }
+  const std::string user = catalog::UserScope::get_current_user();
+  return run_in_parallel(boundaries.size() - 1, kMaxThreadCount, [&](size_t index) {
+    const catalog::UserScope user_scope(user);
+    return process(boundaries[index], boundaries[index + 1]);
   });
 }
 

@@ -41,7 +41,9 @@ std::string get_item_text(const json::value& item);
 Result<std::string> authorize_path(const Call& call, std::string_view text, auth::Permission permission);
 
 // Calls `process` for consecutive parts of up to kPartPathCount items, several at once. Stops at the first error.
-Status process_in_parts(size_t item_count, const std::function<Status(size_t begin, size_t end)>& process);
+// With `get_item_bytes`, a part also ends once it has a few megabytes.
+Status process_in_parts(size_t item_count, const std::function<Status(size_t begin, size_t end)>& process,
+                        const std::function<size_t(size_t index)>& get_item_bytes = {});
 
 // Answers in the order of canonical `paths`.
 Result<std::vector<catalog::PathLocality>> get_localities(const Call& call, const std::vector<std::string>& paths);

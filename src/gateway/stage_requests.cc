@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/locale/encoding_utf.hpp>
+#include <deque>
 
 #include "catalog/stage_operations.h"
 #include "common/clock.h"
@@ -15,6 +16,8 @@ namespace fta::gateway {
 namespace {
 
 constexpr size_t kMaxStageFileCount = 1'000'000;
+constexpr size_t kMaxSpellingBytes = 64 << 10;
+constexpr size_t kCallCopyCount = 4;  // Of a text that is being sent to the catalog.
 
 // The member names are those of the Tape REST API.
 struct RequestedFile {
@@ -35,13 +38,21 @@ Result<std::string> get_request_owner(const Call& call) {
   return call.principal.subject;
 }
 
+// Returns the part of an item's text that the catalog stores, and that each poll repeats.
+std::string truncate_spelling(const std::string& text) {
+  return text.size() <= kMaxSpellingBytes ? text
+                                          : boost::locale::conv::utf_to_utf<char>(text.substr(0, kMaxSpellingBytes));
+}
+
 // Returns the key of `text` in a request. A malformed path is a member too, so that a poll can report its failure.
 std::string get_member_key(const std::string& text) {
   auto path = parse_json_path(text);
-  return path ? std::move(*path) : "invalid:" + encode_spelling(text);
+  return path ? std::move(*path) : "invalid:" + encode_spelling(truncate_spelling(text));
 }
 
-Result<catalog::StageTarget> parse_stage_target(const Call& call, const json::value& item) {
+Result<catalog::StageTarget> parse_stage_target(const Call& call, const json::value& item, bool is_truncated) {
+  if (is_truncated)
+    return make_error(ErrorCode::invalid_argument, "the item has more than {} JSON values", kMaxItemValueCount);
   const Settings& settings = call.gateway.get_settings();
   const RequestedFile file = FTA_TRY(from_json<RequestedFile>(item));
   catalog::StageTarget target{.pin_lifetime_s = settings.pin_lifetime_s};
@@ -55,12 +66,20 @@ Result<catalog::StageTarget> parse_stage_target(const Call& call, const json::va
 // Returns the text under which polls report `item`.
 std::string get_requested_path(const json::value& item) {
   const json::value* path = item.is_object() ? item.get_object().if_contains("path") : nullptr;
-  return get_item_text(path != nullptr ? *path : item);
+  return truncate_spelling(get_item_text(path != nullptr ? *path : item));
+}
+
+size_t get_text_bytes(const catalog::StageTarget& target) {
+  size_t size =
+      get_escaped_size(target.path) + get_escaped_size(target.requested_path) + get_escaped_size(target.error);
+  if (!target.other_spellings) return size;
+  for (const std::string& spelling : *target.other_spellings) size += get_escaped_size(spelling);
+  return size;
 }
 
 // Sorts `targets`, and leaves one for each path, with all its spellings and its longest pin lifetime. It fails
 // only if all the repeats do.
-void merge_repeats(std::vector<catalog::StageTarget>& targets) {
+void merge_repeats(std::deque<catalog::StageTarget>& targets) {
   std::ranges::sort(targets, {}, [](const auto& target) { return std::tie(target.path, target.requested_path); });
   size_t last_index = 0;
   for (size_t index = 1; index < targets.size(); ++index) {
@@ -81,22 +100,13 @@ void merge_repeats(std::vector<catalog::StageTarget>& targets) {
 
 // Returns the targets in path order without repeats, so that concurrent parts share no file and few directories.
 // A bad item fails alone, since FTS fails a whole batch when its submission fails.
-Result<std::vector<catalog::StageTarget>> read_stage_targets(const Call& call) {
-  const json::value body = FTA_TRY(call.exchange.read_json());
-  const json::value* member = body.is_object() ? body.get_object().if_contains("files") : nullptr;
-  const json::array* items = member != nullptr ? member->if_array() : nullptr;
-  if (items == nullptr || items->empty()) {
-    return make_error(ErrorCode::invalid_argument, "expected an object with a non-empty \"files\" array");
-  }
-  if (items->size() > kMaxStageFileCount) {
-    return make_error(ErrorCode::too_large, "files has {} entries; the limit is {}", items->size(), kMaxStageFileCount);
-  }
-  std::vector<catalog::StageTarget> targets;
-  targets.reserve(items->size());
+Result<std::deque<catalog::StageTarget>> read_stage_targets(const Call& call) {
+  constexpr size_t kTargetOverheadBytes = sizeof(catalog::StageTarget) + 48;
+  std::deque<catalog::StageTarget> targets;  // A vector's growth would triple their memory.
   std::optional<Error> first_error;
-  for (const json::value& item : *items) {
+  const auto add_item = [&](const json::value& item, bool is_truncated) {
     const std::string text = get_requested_path(item);
-    if (auto target = parse_stage_target(call, item)) {
+    if (auto target = parse_stage_target(call, item, is_truncated)) {
       targets.push_back(std::move(*target));
     } else {
       if (!first_error) first_error = target.error();
@@ -104,14 +114,21 @@ Result<std::vector<catalog::StageTarget>> read_stage_targets(const Call& call) {
       targets.push_back(
           {.path = get_member_key(text), .error = boost::locale::conv::utf_to_utf<char>(target.error().message)});
     }
-    if (text != targets.back().path) targets.back().requested_path = encode_spelling(text);
-  }
+    catalog::StageTarget& target = targets.back();
+    if (text != target.path) target.requested_path = encode_spelling(text);
+    // All spellings of one path are sent in one call, whatever their number.
+    return call.exchange.charge_parsed_bytes(kTargetOverheadBytes + get_text_bytes(target) +
+                                             kCallCopyCount * get_escaped_size(target.requested_path));
+  };
+  FTA_TRY(read_items(call, {"files", kMaxStageFileCount}, add_item));
+  if (targets.empty())
+    return make_error(ErrorCode::invalid_argument, "expected an object with a non-empty \"files\" array");
   if (first_error && std::ranges::none_of(targets, &std::string::empty, &catalog::StageTarget::error)) {
     return make_error(first_error->code, "files[0]: {}", targets.front().error);
   }
   merge_repeats(targets);
   for (const catalog::StageTarget& target : targets) {
-    if (target.error.empty()) call.exchange.get_record().paths.push_back(target.path);
+    if (target.error.empty()) call.exchange.get_record().add_path(target.path);
   }
   return targets;
 }
@@ -148,16 +165,18 @@ Status create_stage_request(const Call& call) {
   FTA_TRY(require_stage_scope(call));
   const catalog::RequestIdentity identity = FTA_TRY(call.get_identity());
   const std::string request_id = derive_request_id(identity.user, "stage " + identity.key);
-  const std::vector<catalog::StageTarget> targets = FTA_TRY(read_stage_targets(call));
+  const std::deque<catalog::StageTarget> targets = FTA_TRY(read_stage_targets(call));
   catalog::Catalog& catalog = call.gateway.get_catalog();
-  Status status = process_in_parts(targets.size(), [&](size_t begin, size_t end) -> Status {
+  const auto submit_part = [&](size_t begin, size_t end) -> Status {
     FTA_TRY(catalog.call(catalog::StageFiles{.request_id = request_id,
                                              .user = identity.user,
                                              .files = {targets.begin() + begin, targets.begin() + end},
                                              .request_file_count = std::ssize(targets),
                                              .identity = identity}));
     return {};
-  });
+  };
+  Status status =
+      process_in_parts(targets.size(), submit_part, [&](size_t index) { return get_text_bytes(targets[index]); });
   if (!status) {
     // Without a key of the client's, no retry can complete this request, and no one can release its pins.
     if (!identity.is_client_key) {
@@ -206,7 +225,12 @@ Status cancel_stage_files(const Call& call, const std::string& request_id) {
   operation.identity = FTA_TRY(call.get_identity());
   // The caller owns the request, so it may name any member, also one that has failed.
   const PathList list = FTA_TRY(read_path_list(call, auth::Permission::stage));
-  for (const std::string& text : list.texts) operation.paths.push_back(get_member_key(text));
+  for (const std::string& text : list.texts) {
+    operation.paths.push_back(get_member_key(text));
+    // read_path_list has charged for the text, but the key of a malformed path is escaped once more.
+    if (operation.paths.back().size() <= text.size()) continue;
+    FTA_TRY(call.exchange.charge_parsed_bytes(kCallCopyCount * get_escaped_size(operation.paths.back())));
+  }
   FTA_TRY(call.gateway.get_catalog().call(operation));
   return call.exchange.respond_json(catalog::Empty{});
 }

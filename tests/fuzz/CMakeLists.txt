@@ -1,7 +1,8 @@
 # Only the parsers are compiled, not their whole modules.
 set(parser_sources auth/crypto.cc auth/principal.cc bench/replay/trace.cc buffer/replica_file.cc catalog/protocol.cc
                    cli/path_list.cc gateway/header_fields.cc gateway/item_parser.cc gateway/paths.cc http/channel.cc
-                   http/connection.cc http/message.cc http/socket.cc http/tls_context.cc tape/format.cc tape/record.cc)
+                   http/connection.cc http/message.cc http/socket.cc http/tcp_tuning.cc http/tls_context.cc
+                   tape/format.cc tape/record.cc)
 list(TRANSFORM parser_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 add_library(fuzzed_parsers STATIC entry_point.cc ${parser_sources})
 target_link_libraries(fuzzed_parsers PUBLIC fta_common Boost::url OpenSSL::SSL jwt)
