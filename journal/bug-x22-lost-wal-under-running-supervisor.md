@@ -18,6 +18,9 @@ are not atomic. WAL that is flushed between them is checked only against the fil
 
 **Cost.** One query before each restart of PostgreSQL (2 s if it hangs), and one read of the last segment after it. With three members of
 which one is down, a crash of the primary's PostgreSQL now stops commits until the third returns, as a restart of its supervisor does.
+So does a crash of a standby's PostgreSQL together with the loss of the primary: the survivors cannot tell it from the third test case below, in
+which the standby has lost the end of its WAL. Four older tests caused that crash by killing paused WAL receivers, to keep WAL from the standbys.
+They now pause the primary's WAL senders instead.
 
 **Tests.** `tests/system/test_member_wal_loss.py`; `OnlyAnIncompleteRecordMayRemainBeforeTheFlushedPosition`; the checker's fault
 `zeroed_wal_catalog`; the simulation's fault "damaged WAL", which detects the mutations `stay_caught_up_after_wal_loss`,

@@ -176,6 +176,24 @@ def signal_processes(catalog, names, title, signal_number):
     return pids
 
 
+def stop_wal_sender(catalog, standby):
+    """`standby` remains caught up, but receives no more WAL."""
+    (pid,), = catalog.query_catalog("SELECT active_pid FROM pg_replication_slots WHERE slot_name = %s",
+                                    standby.replace("-", "_"))
+    os.kill(pid, signal.SIGSTOP)
+
+
+def fork_primary(catalog, sql="INSERT INTO public.probe VALUES (-1)"):
+    """Kills the primary after a write that no standby has received. Returns its name."""
+    primary, *standbys = catalog.get_roles()
+    for name in standbys:
+        stop_wal_sender(catalog, name)
+    catalog.get_member(primary).query(sql)
+    catalog.kill(primary)
+    catalog.wait_for_leader("catalog", excluded_name=primary)
+    return primary
+
+
 @contextlib.contextmanager
 def pause_replication(cluster):
     """Stops the WAL receivers of both standbys, so that the primary runs and no commit is confirmed."""

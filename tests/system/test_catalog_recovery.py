@@ -12,7 +12,7 @@ import psycopg2
 import pytest
 
 import harness
-from catalog_harness import MEMBERS, OBSERVATION_S, Catalog, list_pids, pause_replication
+from catalog_harness import MEMBERS, OBSERVATION_S, Catalog, list_pids, pause_replication, stop_wal_sender
 from harness import wait_until
 
 
@@ -46,11 +46,9 @@ def test_stale_majority_waits_for_the_member_with_the_commits(catalog, replaced_
 def test_standby_with_an_old_disk_does_not_replace_the_primary(catalog):
     catalog.age_disks("old")
     primary, standby, other = catalog.get_roles()
-    receiver_pid, = list_pids(catalog, other, "walreceiver")
-    os.kill(receiver_pid, signal.SIGSTOP)
+    stop_wal_sender(catalog, other)
     catalog.insert_rows(50)
     catalog.pause(primary)
-    os.kill(receiver_pid, signal.SIGKILL)
     catalog.kill(standby)
     catalog.replace_disk(standby, "old")
     catalog.kill(primary)
@@ -140,26 +138,21 @@ def test_incomplete_clone_that_starts_without_a_primary_is_cloned_again(catalog)
 
 def test_standby_that_lags_in_a_bulk_write_is_promoted(catalog):
     primary, standby, other = catalog.get_roles()
-    receiver_pids = [pid for name in (standby, other) for pid in list_pids(catalog, name, "walreceiver")]
-    for pid in receiver_pids:
-        os.kill(pid, signal.SIGSTOP)
+    for name in (standby, other):
+        stop_wal_sender(catalog, name)
     connection = catalog.connect_to_catalog()
     connection.cursor().execute("BEGIN; CREATE TABLE public.bulk AS SELECT generate_series(1, 1000000)")
     time.sleep(1)  # The standbys learn the primary's position.
     catalog.kill(primary)
-    for pid in receiver_pids:
-        os.kill(pid, signal.SIGKILL)
     catalog.check_rows()
 
 
 def test_standby_that_is_ahead_of_the_other_is_not_rewound(catalog):
     primary, standby, other = catalog.get_roles()
-    receiver_pid, = list_pids(catalog, standby, "walreceiver")
-    os.kill(receiver_pid, signal.SIGSTOP)
+    stop_wal_sender(catalog, standby)
     catalog.query_catalog("SET synchronous_commit = local; INSERT INTO public.probe VALUES (-1)")
     wait_until(lambda: -1 in catalog.read_ids(other))
     catalog.kill(primary)
-    os.kill(receiver_pid, signal.SIGKILL)
     catalog.check_rows()
     assert -1 in catalog.read_ids() and "rewinding" not in catalog.read_log(other)
 

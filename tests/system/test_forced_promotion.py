@@ -2,8 +2,9 @@
 
 import time
 
+from catalog_harness import stop_wal_sender
 from harness import wait_until
-from test_member_wal_loss import ELECTION_S, stop_wal_sender
+from test_member_wal_loss import ELECTION_S
 
 
 def force_promotion(catalog, name):

@@ -1,25 +1,12 @@
 """Rewinds and clones of a member's copy, and faults during them."""
 
 import json
-import os
 import signal
 
-from catalog_harness import MEMBERS, list_pids, signal_processes
+from catalog_harness import MEMBERS, fork_primary, list_pids, signal_processes
 from harness import wait_until
 from test_catalog_stalls import corrupt_control_file, start_blocked_clone
 from test_catalog_verification import wait_until_independent
-
-
-def fork_primary(catalog):
-    """Kills the primary after a write that no standby has received. Returns its name."""
-    primary, *standbys = catalog.get_roles()
-    receiver_pids = signal_processes(catalog, standbys, "walreceiver", signal.SIGSTOP)
-    catalog.get_member(primary).query("INSERT INTO public.probe VALUES (-1)")
-    catalog.kill(primary)
-    for pid in receiver_pids:
-        os.kill(pid, signal.SIGKILL)
-    catalog.wait_for_leader("catalog", excluded_name=primary)
-    return primary
 
 
 def test_member_without_a_checkpoint_in_its_term_is_rewound_and_stays_independent(catalog):
@@ -93,6 +80,8 @@ def test_rewound_copy_without_a_backup_location_streams_the_wal_that_it_needs_to
 def test_old_disk_during_the_clone_of_the_other_holder_loses_no_commit(catalog):
     primary, cloned, absent = catalog.get_roles()
     catalog.copy_disk(primary)
+    catalog.make_primary(primary)  # The pause for the copy can have caused a failover.
+    catalog.wait_until_redundant()
     catalog.kill(absent)
     catalog.insert_rows(20)
     # Only PostgreSQL is killed: a restarted supervisor would wait for the absent member.

@@ -7,19 +7,12 @@ import time
 
 import pytest
 
-from catalog_harness import signal_processes
+from catalog_harness import signal_processes, stop_wal_sender
 from harness import wait_until
 
 PAGE_BYTES = 8192
 SERVER_OPEN_MESSAGE = "ready to accept read-only connections"
 ELECTION_S = 3  # Longer than an election among the running members takes.
-
-
-def stop_wal_sender(catalog, standby):
-    """`standby` remains caught up, but receives no more WAL."""
-    (pid,), = catalog.query_catalog("SELECT active_pid FROM pg_replication_slots WHERE slot_name = %s",
-                                    standby.replace("-", "_"))
-    os.kill(pid, signal.SIGSTOP)
 
 
 def commit_on_new_page(catalog, primary):
