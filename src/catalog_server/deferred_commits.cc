@@ -17,7 +17,6 @@ std::vector<CommittedBatch> DeferredCommits::confirm_batches(int64_t last_sequen
   while (!batches_.empty() && batches_.begin()->first <= last_sequence_number) {
     Commit& commit = confirmed.emplace_back(std::move(batches_.extract(batches_.begin()).mapped())).commit;
     commit.lsn = barrier.lsn;
-    commit.flush_lsn = barrier.flush_lsn;
   }
   return confirmed;
 }

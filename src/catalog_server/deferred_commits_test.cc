@@ -22,11 +22,10 @@ TEST_F(DeferredCommitsTest, BarrierConfirmsOnlyBatchesThatEndedBeforeItBegan) {
   add_batch("earlier", 100);
   const int64_t sequence_number = commits.get_last_sequence_number();
   add_batch("concurrent", 100);
-  const std::vector<CommittedBatch> confirmed = commits.confirm_batches(sequence_number, {.lsn = 7, .flush_lsn = 9});
+  const std::vector<CommittedBatch> confirmed = commits.confirm_batches(sequence_number, {.lsn = 7});
   ASSERT_EQ(confirmed.size(), 1);
   EXPECT_EQ(confirmed[0].batch.get_function(), "earlier");
   EXPECT_EQ(confirmed[0].commit.lsn, 7);
-  EXPECT_EQ(confirmed[0].commit.flush_lsn, 9);
   EXPECT_LT(commits.get_barrier_due_at_s(), 100.1);
 }
 

@@ -37,12 +37,12 @@ tl::unexpected<Error> make_stopped_error() {
 
 }  // namespace
 
-Dispatcher::Dispatcher(const ClusterConfig& config, const NodeConfig& member, BackendPool& pool,
+Dispatcher::Dispatcher(const ClusterConfig& config, const NodeConfig& member, std::string term_id, BackendPool& pool,
                        CommitObserver observe_commit)
     : pool_(pool),
       observe_commit_(std::move(observe_commit)),
       backup_timeout_s_(config.settings.catalog_wait_s),
-      backup_waiter_(config, member),
+      backup_waiter_(config, member, std::move(term_id)),
       queue_(static_cast<int>(std::thread::hardware_concurrency())),
       timer_thread_([this] { run_timers(); }),
       backup_thread_([this] { run_backup_waits(); }) {}
@@ -130,8 +130,7 @@ TransactionOptions Dispatcher::select_options(const Batch& batch) const {
   if (batch.get_durability() == Durability::deferred) replicated_after_s = immediate_commit_at_s_ + kDeferralWindowS;
   if (batch.get_durability() == Durability::unreplicated) replicated_after_s = confirmed_at_s_ + kUnreplicatedWindowS;
   const bool is_replicated = get_monotonic_s() > replicated_after_s;
-  TransactionOptions options{is_replicated, is_replicated && requires_standby_,
-                             is_replicated && backup_waiter_.is_enabled(), kUnbatchedLockTimeoutS};
+  TransactionOptions options{is_replicated, is_replicated && requires_standby_, kUnbatchedLockTimeoutS};
   if (batch.work_class == WorkClass::lock_wait) {
     options.lock_timeout_s = kLockWaitTurnS;
   } else if (is_batched(batch.get_lane())) {
@@ -177,7 +176,7 @@ std::function<void()> Dispatcher::run_batch(const std::shared_ptr<Batch>& batch,
       if (batch->get_durability() == Durability::immediate && batch->work_class != WorkClass::control) {
         immediate_commit_at_s_ = get_monotonic_s();
       }
-      const Commit barrier{commit->lsn, commit->flush_lsn};
+      const Commit barrier{commit->lsn};
       answer_batch(std::move(*batch), std::move(*commit));
       if (barrier.lsn > 0) answer_deferred_batches(last_deferred_number, barrier);
     }
@@ -234,12 +233,13 @@ void Dispatcher::answer_deferred_batches(int64_t last_sequence_number, const Com
 
 void Dispatcher::answer_batch(Batch batch, Commit commit) {
   observe_commit_(batch.get_function(), commit.topics);
+  const bool needs_backup = backup_waiter_.register_commit(batch, commit);
   for (size_t index = 0; index < batch.calls.size(); ++index) {
     if (!batch.calls[index].waits_for_backup) batch.calls[index].respond(commit.responses[index]);
   }
   if (std::ranges::none_of(batch.calls, &Call::waits_for_backup)) return;
   CommittedBatch committed{std::move(batch), std::move(commit), get_monotonic_s()};
-  if (committed.commit.flush_lsn == 0) return answer_after_backup(committed, {});
+  if (!needs_backup) return answer_after_backup(committed, {});
   const std::lock_guard lock(mutex_);
   backup_waits_.push_back(std::move(committed));
   changed_.notify_all();
@@ -270,8 +270,8 @@ void Dispatcher::run_backup_waits() {
     const CommittedBatch committed = std::move(backup_waits_.front());
     backup_waits_.pop_front();
     lock.unlock();
-    const Status status = backup_waiter_.wait_for_lsn(
-        committed.commit.flush_lsn, committed.committed_at_s + backup_timeout_s_, [&] { return is_stopped_.load(); });
+    const Status status = backup_waiter_.wait_for_commit(
+        committed.committed_at_s, committed.committed_at_s + backup_timeout_s_, [&] { return is_stopped_.load(); });
     answer_after_backup(committed, is_stopped_ ? make_stopped_error() : status);
   }
 }

@@ -16,7 +16,8 @@ class Dispatcher {
  public:
   using CommitObserver = std::function<void(const std::string& function, std::span<const std::string> topics)>;
 
-  Dispatcher(const ClusterConfig& config, const NodeConfig& member, BackendPool& pool, CommitObserver observe_commit);
+  Dispatcher(const ClusterConfig& config, const NodeConfig& member, std::string term_id, BackendPool& pool,
+             CommitObserver observe_commit);
   // Returns once every call has been answered.
   ~Dispatcher();
 

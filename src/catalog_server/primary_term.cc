@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "catalog/backup_operations.h"
 #include "catalog/schema.h"
 #include "common/clock.h"
 #include "common/random.h"
@@ -67,7 +68,8 @@ struct BeginTerm {
 PrimaryTerm::PrimaryTerm(const ServerOptions& options, BackendPool& pool)
     : options_(options),
       term_id_(generate_random_id()),
-      dispatcher_(options.config, options.member, pool, std::bind_front(&PrimaryTerm::observe_commit, this)) {}
+      dispatcher_(options.config, options.member, term_id_, pool, std::bind_front(&PrimaryTerm::observe_commit, this)) {
+}
 
 PrimaryTerm::~PrimaryTerm() {
   request_stop();
@@ -95,6 +97,7 @@ Status PrimaryTerm::begin() {
   auto request = FTA_TRY(query_as_superuser(kHistorySql).and_then(parse_json<BeginTerm>));
   request.term_id = term_id_;
   const std::vector<std::string> read_only_functions = FTA_TRY(call(request, kOwnCallTimeoutS));
+  FTA_TRY(call(catalog::make_backup_inventory(options_.config), kOwnCallTimeoutS));
   dispatcher_.begin_slow_start();
   dispatcher_.set_read_only_functions({read_only_functions.begin(), read_only_functions.end()});
   threads_.push_back(run_periodically(kMonitorIntervalS, [this](const auto&) { monitor_postgresql(); }));

@@ -43,11 +43,6 @@ Result<Commit> execute_transaction(catalog::Connection& connection, const Batch&
   Commit commit{.lsn = options.is_replicated ? std::stoll(parts[1].substr(1)) : 0, .topics = split_text(parts[0], ',')};
   commit.responses.assign(std::move_iterator(parts.begin() + 2), std::move_iterator(parts.end()));
   for (std::string& response : commit.responses) response.pop_back();
-  if (options.needs_flush_lsn) {
-    const auto flush_lsn = connection.execute_prepared("SELECT pg_current_wal_flush_lsn() - '0/0'", {}, should_abandon);
-    if (!flush_lsn) return make_error(ErrorCode::unavailable, "outcome unknown: {}", flush_lsn.error().message);
-    commit.flush_lsn = std::stoll(*flush_lsn);
-  }
   return commit;
 }
 

@@ -9,13 +9,11 @@ namespace fta::catalog_server {
 struct TransactionOptions {
   bool is_replicated = true;
   bool requires_standby = true;
-  bool needs_flush_lsn = false;
   double lock_timeout_s = 0;
 };
 
 struct Commit {
   int64_t lsn = 0;                     // Just before its commit record. Zero if it was not replicated.
-  int64_t flush_lsn = 0;               // With needs_flush_lsn: at or after the end of that record.
   std::vector<std::string> topics;     // The arguments of wake_subscribers.
   std::vector<std::string> responses;  // One for each call.
 };

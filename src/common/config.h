@@ -173,7 +173,9 @@ struct ClusterConfig {
   Settings settings;
   std::vector<LibraryConfig> libraries;
   std::vector<NodeConfig> nodes;
-  FTA_FIELDS(ClusterConfig, cluster_id, secrets_directory, catalog_password, libraries, nodes)
+  // Orders the machines' lists of backup nodes. It is a Unix time in microseconds.
+  int64_t inventory_version = 0;
+  FTA_FIELDS(ClusterConfig, cluster_id, secrets_directory, catalog_password, libraries, nodes, inventory_version)
 };
 
 // Reads the resolved configuration that `fta cluster up` wrote for `ftad`.

@@ -79,6 +79,7 @@ BEGIN
     UNION ALL SELECT 'cluster', message FROM name_alarms
     UNION ALL SELECT 'cluster', message FROM migration_alarms
     UNION ALL SELECT * FROM disk_alarms
+    UNION ALL SELECT * FROM backup_alarms
     UNION ALL SELECT * FROM member_alarms
     UNION ALL SELECT name, 'the node is down' FROM node_reports
     WHERE NOT (is_alive OR is_removed OR (is_draining AND is_node_empty(node_id, report->'buffer')))

@@ -1,5 +1,17 @@
 -- The state of the backup nodes. See docs/backup.md.
 
+-- See backup_operations.h.
+CREATE FUNCTION record_backup_inventory(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE new_version bigint := coalesce((request->>'inventory_version')::bigint, 0);
+BEGIN
+  UPDATE backup_inventory SET inventory_version = new_version, node_names = to_text_array(request->'node_names')
+  WHERE inventory_version < new_version;
+  RETURN to_jsonb((SELECT node_names = '{}' FROM backup_inventory) IS NOT TRUE);
+END $$;
+
+CREATE VIEW listed_backup_nodes AS
+SELECT name, 'fta_backup_' || translate(name, '-.', '__') slot_name FROM backup_inventory, unnest(node_names) name;
+
 -- Called by a backup node, outside execute_batch. The WAL record makes it a quorum commit even if no row changes.
 CREATE FUNCTION record_base_backup(backup_name text, has_base boolean) RETURNS void LANGUAGE plpgsql
 SET search_path = fta, public AS $$
@@ -13,21 +25,29 @@ BEGIN
   PERFORM pg_logical_emit_message(true, 'fta', '');
 END $$;
 
--- Called by BackupWaiter, outside execute_batch. A commit that ends at or before `lsn` may be acknowledged.
--- `node_names` are the configured backup nodes. A node has a slot only while its WAL can be restored.
-CREATE FUNCTION get_backup_position(node_names jsonb) RETURNS jsonb LANGUAGE plpgsql
+-- Called by BackupWaiter, outside execute_batch. Writes options->'confirmation', if present, to the WAL. The commits that
+-- ended before that call may be acknowledged once `lsn` has reached its `confirmation_lsn`. A node has a slot only
+-- while its WAL can be restored.
+CREATE FUNCTION get_backup_position(options jsonb) RETURNS jsonb LANGUAGE plpgsql
 SET search_path = fta, public AS $$
 DECLARE
-  -- Read before base_backups, so that it precedes the position that a node reads after it has inserted its row.
-  flushed_lsn pg_lsn := pg_current_wal_flush_lsn();
-  backup_lsn pg_lsn := (SELECT max(restart_lsn) FROM pg_get_replication_slots()
-                        WHERE starts_with(slot_name, 'fta_backup_'));
+  backup_lsn pg_lsn := (SELECT max(restart_lsn) FROM pg_get_replication_slots() slots
+                        WHERE slots.slot_name::text IN (SELECT listed.slot_name FROM listed_backup_nodes listed));
+  -- Without a base backup, no wait would make a commit restorable. R10: a lost row of backup_inventory proves nothing.
+  must_wait boolean := options @> '{"is_synchronous": true}'
+    AND (backup_lsn IS NOT NULL OR EXISTS (
+           SELECT FROM base_backups WHERE (SELECT node_name = ANY (node_names) FROM backup_inventory) IS NOT FALSE));
+  confirmation_lsn pg_lsn := '0/0';
 BEGIN
-  IF backup_lsn IS NULL AND NOT EXISTS (SELECT FROM base_backups WHERE node_names ? node_name) THEN
-    backup_lsn := flushed_lsn;  -- Without a base backup, no wait would make a commit restorable.
+  IF options->>'confirmation' IS NOT NULL THEN
+    -- Only flushed WAL is streamed.
+    PERFORM set_config('synchronous_commit', CASE WHEN must_wait THEN 'local' ELSE 'off' END, true);
+    confirmation_lsn := pg_logical_emit_message(true, 'fta-confirmation', options->>'confirmation');
   END IF;
+  IF NOT must_wait THEN backup_lsn := pg_current_wal_insert_lsn(); END IF;
   -- After a halt the backup nodes have exited.
-  RETURN jsonb_build_object('lsn', coalesce(backup_lsn - '0/0', 0), 'halt_message', check_halt()->'error_message');
+  RETURN jsonb_build_object('lsn', coalesce(backup_lsn - '0/0', 0), 'confirmation_lsn', confirmation_lsn - '0/0',
+                            'halt_message', check_halt()->'error_message');
 END $$;
 
 -- See BackupStatus in status_operations.h. The last report of a node that is down stays, so its age keeps growing.
@@ -36,5 +56,12 @@ BEGIN
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('node', name, 'age_s', get_age((report#>>'{backup,completed_at_s}')::float8),
                               'max_age_s', report#>'{backup,max_age_s}')
-    FROM node_reports WHERE role = 'backup' AND NOT is_removed ORDER BY name));
+    FROM listed_backup_nodes LEFT JOIN node_reports USING (name) ORDER BY name));
 END $$;
+
+CREATE VIEW backup_alarms AS
+SELECT name source, 'the inventory lists this backup node, but it has not started' message
+FROM listed_backup_nodes WHERE name NOT IN (SELECT name FROM nodes WHERE NOT is_removed)
+UNION ALL
+SELECT name, 'the most recently modified inventory does not list this backup node, so it confirms no commit'
+FROM nodes WHERE role = 'backup' AND is_alive AND name NOT IN (SELECT name FROM listed_backup_nodes);

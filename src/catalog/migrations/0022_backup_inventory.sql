@@ -1,0 +1,7 @@
+-- The backup nodes that count: those of the most recently modified inventory. It has one row. See backup.sql.
+CREATE TABLE backup_inventory (
+  inventory_version bigint NOT NULL,
+  node_names text[] NOT NULL
+) WITH (vacuum_truncate = off, toast.vacuum_truncate = off);
+
+INSERT INTO backup_inventory VALUES (-1, '{}');
