@@ -7,7 +7,9 @@
 
 #include "backup/backup_directory.h"
 #include "backup/chain.h"
+#include "backup/confirmation.h"
 #include "backup/primary_session.h"
+#include "catalog/backup_operations.h"
 #include "catalog/membership.h"
 #include "common/clock.h"
 #include "common/process.h"
@@ -156,6 +158,7 @@ class BackupNode {
     FTA_TRY(session_->connect());
     // R7: a new or older catalog must not get into the backup.
     FTA_TRY(catalog::Membership::check_catalog(config_, node_, kCatalogTimeoutS));
+    FTA_TRY(check_confirmed_wal());
     const bool has_base = !find_newest_base(list_chains(node_.data_directory)).empty();
     FTA_TRY(session_->record_base_backup(has_base || attempt_.publication_lsn));
     FTA_TRY(select_chain());
@@ -168,6 +171,16 @@ class BackupNode {
     checked_positions_ = {};
     spdlog::info("receiving the WAL of {} into {}, with is_confirming={}", session_->get_primary().node.name,
                  chain_.string(), is_confirming_);
+    return {};
+  }
+
+  // Halts the cluster if the catalog lacks a commit that this node has confirmed, which node.json need not show. The
+  // call also tells a primary that started without this node to wait for it.
+  Status check_confirmed_wal() const {
+    const Confirmation confirmation =
+        find_last_confirmation(list_chains(node_.data_directory)).value_or(Confirmation());
+    catalog::Catalog catalog(config_, {node_.name, confirmation.position, catalog::exit_with_alarm, false});
+    FTA_TRY(catalog.call(catalog::make_backup_inventory(config_), kCatalogTimeoutS));
     return {};
   }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/restore.h"
+#include "common/checksum.h"
 #include "common/file.h"
 #include "common/random.h"
 
@@ -92,31 +93,95 @@ TEST_F(Chain, EndsIfThePrimaryHasOtherWalOrNone) {
   EXPECT_THAT(continue_chain(""), HasSubstr("no longer has the segment 000000040000000000000003"));
 }
 
-TEST_F(Chain, WithAGapEndsAndIsRestoredOnlyIfNamed) {
+TEST_F(Chain, EndsAtAGap) {
   write_file("00000004.history", kHistory);
   write_segment("000000040000000000000004");
   EXPECT_THAT(continue_chain(), HasSubstr("lacks the segment 000000040000000000000003"));
+}
+
+// Its segments have valid records of 24 bytes. The base backup needs only segment 2, and timeline 4 forks after the
+// first record of segment 3.
+class Restore : public Chain {
+ protected:
+  static constexpr uint16_t kNoOperation = 0x20;
+  static constexpr uint16_t kSwitch = 0x40;
+
+  void SetUp() override {
+    Chain::SetUp();
+    fs::create_directory(base_ / "global");
+    ASSERT_TRUE(replace_file(base_ / "global/pg_control", "systemid"));
+    write_file("00000004.history", "1\t0/3000040\treason\n");
+    write_records({2, 1}, {kSwitch});
+  }
+
+  // The previous segment must have one record. Returns the content, which has no padding.
+  std::string write_records(const Segment& segment, const std::vector<uint16_t>& infos, const char* suffix = "") const {
+    std::string content;
+    const auto append_values = [&](auto... values) {
+      (content.append(reinterpret_cast<const char*>(&values), sizeof(values)), ...);
+    };
+    const auto page_timeline = static_cast<uint32_t>(segment.index > 3 ? segment.timeline : 1);
+    append_values(uint16_t{0xD110}, uint16_t{2}, page_timeline, segment.get_start_lsn(), int64_t{0});
+    content += "systemid";
+    append_values(uint32_t{kSegmentBytes}, uint32_t{8192});
+    int64_t previous_lsn = segment.get_start_lsn() - kSegmentBytes + std::ssize(content);
+    for (const uint16_t info : infos) {
+      const int64_t offset = std::ssize(content);
+      append_values(int64_t{24}, std::exchange(previous_lsn, segment.get_start_lsn() + offset), uint32_t{info});
+      append_values(compute_crc32c(content.substr(offset)));
+    }
+    EXPECT_TRUE(replace_file(chain_ / "wal" / (segment.format_name() + suffix), content));
+    return content;
+  }
+
+  std::string read_restored(const Segment& segment) const {
+    return read_file(restored_wal_ / segment.format_name()).value();
+  }
+};
+
+TEST_F(Restore, StopsAtAGapOnlyIfTheChainIsNamed) {
+  write_records({4, 4}, {kNoOperation});
   EXPECT_THAT(restore_from(directory_), HasSubstr("gap in the segment 000000040000000000000003"));
   ASSERT_EQ(restore_from(chain_), "");
   EXPECT_THAT(list_names(restored_wal_), ElementsAre("000000010000000000000002"));
 }
 
-TEST_F(Chain, RestorePadsAShortSegmentAndSkipsATimelineThatEndsBeforeItsFork) {
-  write_file("000000010000000000000003.partial", "head");
-  write_file("00000004.history", kHistory);
-  write_segment("000000040000000000000003.partial", "he");
+TEST_F(Restore, PadsAShortSegmentAndSkipsATimelineThatEndsBeforeItsFork) {
+  write_records({3, 1}, {kNoOperation}, ".partial");
+  write_records({3, 4}, {}, ".partial");
   ASSERT_EQ(restore_from(directory_), "");
   EXPECT_THAT(list_names(restored_wal_), ElementsAre("000000010000000000000002", "000000010000000000000003"));
   EXPECT_EQ(fs::file_size(restored_wal_ / "000000010000000000000003"), kSegmentBytes);
 }
 
-TEST_F(Chain, RestoreAddsPlaceholdersAndNoWalBeyondTheFork) {
-  write_segment("000000010000000000000004");
-  write_file("00000004.history", kHistory);
-  write_segment("000000040000000000000003.partial", "head new");
+TEST_F(Restore, AddsPlaceholdersAndNoWalBeyondTheFork) {
+  write_records({4, 1}, {kNoOperation});
+  write_records({3, 4}, {kNoOperation, kNoOperation}, ".partial");
   ASSERT_EQ(restore_from(directory_), "");
   EXPECT_THAT(list_names(restored_wal_), ElementsAre("000000010000000000000002", "00000002.history", "00000003.history",
                                                      "00000004.history", "000000040000000000000003"));
+}
+
+TEST_F(Restore, CombinesCopiesThatAreDamagedInDifferentRecords) {
+  const Segment segment{3, 1};
+  const std::string expected = write_records(segment, {kNoOperation, kNoOperation, kNoOperation});
+  const auto write_damaged = [&](const fs::path& directory, size_t offset) {
+    ASSERT_TRUE(replace_file(directory / segment.format_name(), std::string(expected).replace(offset, 1, "x")));
+  };
+  for (const size_t offset : {4, 24, 44}) {  // In the page's timeline, the system id and the first record.
+    fs::remove(base_ / "pg_wal" / segment.format_name());
+    write_damaged(chain_ / "wal", offset);
+    EXPECT_THAT(restore_from(directory_), HasSubstr("no copy has an intact record at offset 0"));
+    write_damaged(base_ / "pg_wal", 68);
+    ASSERT_EQ(restore_from(directory_), "");
+    EXPECT_EQ(read_restored(segment).substr(0, expected.size()), expected);
+  }
+}
+
+TEST_F(Restore, RefusesCopiesWithDifferentIntactRecords) {
+  write_records({3, 4}, {kNoOperation, kSwitch});
+  write_records({3, 4}, {kNoOperation, kNoOperation}, ".partial");
+  EXPECT_THAT(restore_from(directory_), HasSubstr("different histories"));
 }
 
 }  // namespace

@@ -7,6 +7,9 @@ namespace {
 
 constexpr double kPollIntervalS = 0.03;  // Adds to the stall of a failover, because answers wait for the backup.
 
+// A member can move to another address under the same name.
+std::string make_member_key(const NodeConfig& node) { return format_address(node.host, node.port); }
+
 }  // namespace
 
 PrimaryWatcher::PrimaryWatcher(const catalog_member::Members& members) : members_(members) {
@@ -35,8 +38,9 @@ void PrimaryWatcher::wait_for_new_primary(double timeout_s) {
 
 void PrimaryWatcher::watch_members(const std::vector<NodeConfig>& nodes) {
   for (const NodeConfig& node : nodes) {
-    if (is_stopping_ || threads_.contains(node.name)) continue;
-    threads_[node.name] = run_periodically(kPollIntervalS, [this, node](const std::stop_token&) { poll_member(node); });
+    const std::string key = make_member_key(node);
+    if (is_stopping_ || threads_.contains(key)) continue;
+    threads_[key] = run_periodically(kPollIntervalS, [this, node](const std::stop_token&) { poll_member(node); });
   }
 }
 
@@ -45,8 +49,8 @@ void PrimaryWatcher::poll_member(const NodeConfig& node) {
   const std::lock_guard lock(mutex_);
   if (state) watch_members(state->members);  // A replacement is not in this node's configuration.
   if (!state || !state->is_primary) {
-    primaries_.erase(node.name);
-  } else if (std::exchange(primaries_[node.name], {node, state->term}).term != state->term) {
+    primaries_.erase(make_member_key(node));
+  } else if (std::exchange(primaries_[make_member_key(node)], {node, state->term}).term != state->term) {
     has_new_primary_ = true;
     changed_.notify_all();
   }

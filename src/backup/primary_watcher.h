@@ -36,8 +36,8 @@ class PrimaryWatcher {
   std::condition_variable changed_;
   bool has_new_primary_ = false;
   bool is_stopping_ = false;
-  std::map<std::string, Primary> primaries_;     // By name. A deposed one can still claim its term.
-  std::map<std::string, std::jthread> threads_;  // By name.
+  std::map<std::string, Primary> primaries_;     // By address. A deposed one can still claim its term.
+  std::map<std::string, std::jthread> threads_;  // By address.
 };
 
 }  // namespace fta::backup

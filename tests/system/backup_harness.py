@@ -53,6 +53,12 @@ class Workload:
         self.cluster.check_audit()
 
 
+def wait_for_all_backups(cluster):
+    [[lsn]] = cluster.query_catalog("SELECT pg_current_wal_flush_lsn()")
+    wait_until(lambda: cluster.query_catalog(
+        "SELECT bool_and(restart_lsn >= %s) FROM pg_replication_slots WHERE slot_name ~ '^fta_backup_'", lsn)[0][0])
+
+
 def destroy_catalog(cluster):
     for name in MEMBERS:
         cluster.kill(name)
