@@ -58,6 +58,15 @@ Status check_first_identity(const Disk& disk, const catalog::DiskRecord& record)
   return {};
 }
 
+// A pending replacement excludes the recorded disk. Otherwise it would later displace a disk that was in use meanwhile.
+Status check_disk_id(const Disk& disk, const std::string& disk_id, const Result<std::string>& replacement_id,
+                     const std::optional<std::string>& recorded_id) {
+  const std::string expected_id = replacement_id.value_or(recorded_id.value_or(disk_id));
+  if (disk_id == expected_id) return {};
+  return make_error(ErrorCode::precondition_failed, "{} has disk_id {}, but {} {}", disk.directory.native(), disk_id,
+                    replacement_id ? "`replace-disk` has accepted" : "the catalog records", expected_id);
+}
+
 Status create_usage_marker(const Disk& disk) {
   if (has_file(disk.usage_marker_path)) return {};
   FTA_TRY(File::open(disk.usage_marker_path, O_WRONLY | O_CREAT));
@@ -89,26 +98,26 @@ Result<std::string> admit_disk(const Disk& disk, catalog::Catalog& catalog) {
   const catalog::DiskRecord record = FTA_TRY(catalog.call(catalog::LookUpDisk{disk.owner}));
   const Status first_identity_status = check_first_identity(disk, record);
   std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk));
+  if (is_read_only(disk.directory)) {
+    return make_error(ErrorCode::precondition_failed, "{} is read-only", disk.directory.native());
+  }
   if (!disk_id) {
+    if (replacement_id) return make_missing_identity_error(disk);
     FTA_TRY(first_identity_status);
     disk_id = FTA_TRY(create_disk_id(disk));
   }
-  const bool is_replacement = replacement_id == *disk_id;
-  if (record.disk_id && record.disk_id != disk_id && !is_replacement) {
-    return make_error(ErrorCode::precondition_failed, "{} has disk_id {}, but the catalog records {}",
-                      disk.directory.native(), *disk_id, *record.disk_id);
-  }
+  FTA_TRY(check_disk_id(disk, *disk_id, replacement_id, record.disk_id));
   FTA_TRY(catalog.call(catalog::RegisterDisk{disk.owner, *disk_id, record.disk_id}));
-  if (is_replacement) FTA_TRY(remove_file(disk.replacement_path));
+  if (replacement_id) FTA_TRY(remove_file(disk.replacement_path));
   if (const Status status = create_usage_marker(disk); !status) {  // The secrets directory can be read-only.
     spdlog::warn("only the catalog records that {} has a disk: {}", disk.owner.name, status.error().message);
   }
   return *disk_id;
 }
 
-Status check_disk_presence(const Disk& disk) {
-  if (!FTA_TRY(read_disk_id(disk)) && has_file(disk.usage_marker_path)) return make_missing_identity_error(disk);
-  return {};
+Status check_disk_presence(const Disk& disk, const std::optional<std::string>& recorded_id) {
+  if (FTA_TRY(read_disk_id(disk)) || !(recorded_id || has_file(disk.usage_marker_path))) return {};
+  return make_missing_identity_error(disk);
 }
 
 Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks) {

@@ -6,13 +6,15 @@
 
 namespace fta::disk {
 
-// Returns the disk's id once the catalog records it. A directory is admitted if it has the recorded identity or one
-// that an operator accepted, or if the owner has never had an identity and no recorded data is missing from it.
-// Otherwise nothing is written to it, and the error says why. `unavailable` and `halted` are errors of the catalog.
+// Returns the disk's id once the catalog records it. A writable directory is admitted if it has the identity that an
+// operator has accepted or else the recorded one, or if the owner has never had an identity and no recorded data is
+// missing from it. Otherwise nothing is written to it, and the error says why. `unavailable` and `halted` are errors of
+// the catalog.
 Result<std::string> admit_disk(const Disk& disk, catalog::Catalog& catalog);
 
-// Fails if the directory is another owner's, or lacks the identity that the owner has had. Needs no catalog.
-Status check_disk_presence(const Disk& disk);
+// Fails if the directory is another owner's, or has no identity although the owner has had one. `recorded_id` is the
+// catalog's.
+Status check_disk_presence(const Disk& disk, const std::optional<std::string>& recorded_id);
 
 // The operator's statement that the directory now at `disk.directory` is the disk, whatever data it
 // lacks. Creates the directory, deletes no data, and needs no catalog. Fails if the directory is another owner's.

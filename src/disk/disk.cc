@@ -69,6 +69,8 @@ Result<std::optional<std::string>> read_disk_id(const Disk& disk) {
   return identity->disk_id;
 }
 
+bool is_read_only(const fs::path& directory) { return ::access(directory.c_str(), W_OK) != 0 && errno == EROFS; }
+
 Result<std::string> create_disk_id(const Disk& disk) {
   FTA_TRY(create_synced_directories(disk.directory));
   const Identity identity{kFormatVersion, disk.cluster_id, disk.owner.name, generate_random_id()};

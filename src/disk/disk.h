@@ -32,6 +32,9 @@ std::optional<Disk> find_disk(const ClusterConfig& config, const NodeConfig& nod
 // owner's or cluster's, and with `corrupt` if its identity file cannot be parsed.
 Result<std::optional<std::string>> read_disk_id(const Disk& disk);
 
+// True if `directory` is on a file system that is mounted read-only, as after `errors=remount-ro`.
+bool is_read_only(const std::filesystem::path& directory);
+
 // Creates the directory, and gives it a new identity unless it has one. Concurrent callers get the same id.
 Result<std::string> create_disk_id(const Disk& disk);
 

@@ -1,56 +1,45 @@
 #include "launcher/halt.h"
 
-#include <fcntl.h>
-
 #include "backup/backup_directory.h"
 #include "buffer/replica_store.h"
 #include "catalog_member/postgresql.h"
-#include "common/random.h"
 #include "disk/admission.h"
 #include "launcher/host.h"
-#include "tape/cartridge_files.h"
+#include "launcher/tape_acceptance.h"
 
 namespace fta::launcher {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr double kQueryTimeoutS = 60;
 // Exceeds the incarnations and tapes that the lost commits can have created. File and replica ids contain an
 // incarnation.
 constexpr int64_t kIdMargin = 100'000;
-
-struct TapeRecord {
-  TapeId tape_id;
-  int64_t generation = 0;
-  int64_t end_position = 0;
-  FTA_FIELDS(TapeRecord, tape_id, generation, end_position)
-};
 
 Result<std::unique_ptr<catalog::Connection>> connect_to_primary(const ClusterConfig& config) {
   const catalog_member::Members members(config, FTA_TRY(auth::read_secrets(config.secrets_directory)));
   for (const auto& [name, state] : members.get_states()) {
     if (!state.is_primary) continue;
     return catalog::Connection::open(catalog::make_client_parameters(config, *members.find_node(name)),
-                                     catalog::make_deadline_check(kQueryTimeoutS));
+                                     catalog::make_deadline_check(kHaltQueryTimeoutS));
   }
   return make_error(ErrorCode::unavailable, "the catalog has no primary; run `fta cluster up --catalog-only` first");
-}
-
-Result<std::string> run_query(catalog::Connection& connection, const std::string& sql,
-                              const std::vector<const char*>& parameters = {}) {
-  return connection.execute_sql(sql, parameters, catalog::make_deadline_check(kQueryTimeoutS));
 }
 
 // Makes one machine's storage agree with an older catalog.
 class Acceptance {
  public:
   Acceptance(Host& host, catalog::Connection& connection, bool is_dry_run)
-      : host_(host), connection_(connection), is_dry_run_(is_dry_run) {}
+      : host_(host), connection_(connection), quarantine_{is_dry_run} {}
 
   Status quarantine_unrecorded_data() {
     // The data of an unmounted disk would escape the quarantine, and another owner's must not be changed.
-    for (const disk::Disk& disk : host_.list_disks()) FTA_TRY(disk::check_disk_presence(disk));
+    for (const disk::Disk& disk : host_.list_disks()) {
+      const std::string recorded_id =
+          FTA_TRY(run_query(connection_, "SELECT coalesce(min(disk_id), '') FROM disks WHERE kind = $1 AND name = $2",
+                            {get_name(disk.owner.kind), disk.owner.name.c_str()}));
+      FTA_TRY(disk::check_disk_presence(disk, recorded_id.empty() ? std::nullopt : std::optional(recorded_id)));
+    }
     int64_t seen_incarnation = 0;
     for (const NodeStatus& node : host_.get_status().nodes) {
       if (node.role == Role::buffer) FTA_TRY(quarantine_replicas(node));
@@ -61,8 +50,10 @@ class Acceptance {
         seen_incarnation = std::max(seen_incarnation, incarnation->as_int64());
       }
     }
-    for (const std::string& library : host_.get_status().library_directories) FTA_TRY(quarantine_tapes(library));
-    if (is_dry_run_) return {};
+    for (const std::string& library : host_.get_status().library_directories) {
+      FTA_TRY(accept_library(library, connection_, quarantine_));
+    }
+    if (quarantine_.is_dry_run) return {};
     FTA_TRY(run_query(connection_, fmt::format("SELECT setval('incarnations_incarnation_seq', "
                                                "greatest(nextval('incarnations_incarnation_seq'), {0}) + {1}),"
                                                "setval('tapes_tape_id_seq', nextval('tapes_tape_id_seq') + {1}); "
@@ -76,27 +67,12 @@ class Acceptance {
  private:
   static fs::path get_state_path(const NodeStatus& node) { return fs::path(node.data_directory) / "node.json"; }
 
-  Status quarantine_file(const fs::path& path, const fs::path& root, bool keeps_original,
-                         std::string_view reason) const {
-    const fs::path directory = root / "unrecorded" / run_id_;
-    fmt::print("{} {} to {}: {}\n", keeps_original ? "copy" : "move", path.string(), directory.string(), reason);
-    if (is_dry_run_) return {};
-    FTA_TRY(create_synced_directories(directory));
-    if (keeps_original) {
-      fs::copy_file(path, directory / path.filename());
-      FTA_TRY(FTA_TRY(File::open(directory / path.filename(), O_RDONLY)).sync());
-    } else {
-      FTA_TRY(rename_file(path, directory / path.filename()));
-    }
-    return sync_directory(directory);
-  }
-
   // Their WAL can hold the lost commits, and must not be merged with that of the accepted catalog.
   Status supersede_chains(const NodeStatus& node) const {
     if (!fs::exists(node.data_directory)) return {};  // It has never been started.
-    const fs::path directory = fs::path(node.data_directory) / "superseded" / run_id_;
+    const fs::path directory = fs::path(node.data_directory) / "superseded" / quarantine_.run_id;
     fmt::print("move the chains of {} to {}: it starts a new one\n", node.name, directory.string());
-    return is_dry_run_ ? Status() : backup::move_chains(node.data_directory, directory);
+    return quarantine_.is_dry_run ? Status() : backup::move_chains(node.data_directory, directory);
   }
 
   Status quarantine_replicas(const NodeStatus& node) {
@@ -112,43 +88,16 @@ class Acceptance {
           "WHERE NOT EXISTS (SELECT FROM replicas WHERE file_id = stored.file_id AND replica_id = stored.replica_id)",
           {format_json(keys).c_str()}));
       for (const catalog::ReplicaKey& key : FTA_TRY(parse_json<std::vector<catalog::ReplicaKey>>(unrecorded))) {
-        FTA_TRY(quarantine_file(store.get_path(key), node.data_directory, false,
-                                "the catalog does not record this replica"));
+        FTA_TRY(quarantine_.add_file(store.get_path(key), node.data_directory, false,
+                                     "the catalog does not record this replica"));
       }
-    }
-    return {};
-  }
-
-  Status quarantine_tapes(const fs::path& library) {
-    if (!fs::exists(library)) return {};  // It has never been started.
-    for (const fs::path& path : std::vector(fs::directory_iterator(library), {})) {
-      if (path.extension() != ".tape" || fs::file_size(path) == 0) continue;
-      const std::string row =
-          FTA_TRY(run_query(connection_, "SELECT coalesce((SELECT to_json(tapes) FROM tapes WHERE name = $1), '{}')",
-                            {path.stem().c_str()}));
-      const TapeRecord record = FTA_TRY(parse_json<TapeRecord>(row));
-      const File memory_file = FTA_TRY(File::open(tape::get_memory_path(library, path.stem()), O_RDWR | O_CREAT));
-      tape::CartridgeState state = FTA_TRY(tape::read_cartridge_state(memory_file));
-      if (record.end_position == 0 || (state.memory && (state.memory->label.tape_id != record.tape_id ||
-                                                        state.memory->label.generation > record.generation))) {
-        FTA_TRY(quarantine_file(path, library, false, "the catalog does not record its generation"));
-        state = {};
-      } else if (std::cmp_greater(fs::file_size(path), record.end_position)) {
-        FTA_TRY(quarantine_file(path, library, true,
-                                fmt::format("the catalog records its first {} bytes", record.end_position)));
-      }
-      if (is_dry_run_) continue;
-      if (state.memory) state.memory->end_position = std::min(state.memory->end_position, record.end_position);
-      FTA_TRY(tape::write_cartridge_state(memory_file, state));
-      FTA_TRY(memory_file.sync());
     }
     return {};
   }
 
   Host& host_;
   catalog::Connection& connection_;
-  const bool is_dry_run_;
-  const std::string run_id_ = generate_random_id();
+  const Quarantine quarantine_;
 };
 
 }  // namespace

@@ -1,0 +1,66 @@
+-- For `fta cluster clear-halt --accept-older-catalog`, which calls these outside execute_batch while no node runs. The
+-- lost commits can have archived or repacked the catalog's files, whose bytes are then where only the tapes show.
+
+-- Returns those of `stored`, an array of written_segment, that are a copy that a file needs in the pool of tape `id`.
+CREATE FUNCTION select_known_segments(id int, stored jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE
+SET search_path = fta, public AS $$
+DECLARE pool int := (SELECT pool_id FROM tapes WHERE tape_id = id);
+BEGIN
+  RETURN to_jsonb(ARRAY(
+    SELECT segment
+    FROM jsonb_populate_recordset(NULL::written_segment, stored) segment
+         JOIN file_conditions USING (file_id, size, adler32)
+    WHERE (coalesce(copy_pool_ids, pool_ids))[copy_number] = pool ORDER BY position));
+END $$;
+
+-- Takes the segments of file_ids off tape `id`, on which they have been erased or overwritten.
+CREATE FUNCTION detach_erased_segments(id int, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE detached record;
+BEGIN
+  WITH updated AS (
+    UPDATE segments SET tape_id = NULL, detached_tape_id = id, is_damaged = true
+    WHERE tape_id = id AND file_id = ANY (file_ids) RETURNING file_id, position)
+  SELECT array_agg(id) tape_ids, array_agg(position) positions, array_agg(size) sizes, coalesce(sum(size), 0) byte_count
+  INTO detached FROM updated JOIN files USING (file_id);
+  PERFORM record_dead_segments(detached.tape_ids, '{}', detached.positions, detached.sizes, get_time());
+  UPDATE tapes SET detached_bytes = detached_bytes + detached.byte_count WHERE tape_id = id;
+  DELETE FROM recall_jobs WHERE file_id = ANY (file_ids);
+END $$;
+
+-- Makes the records of tape `id` agree with its cartridge. See TapeContent in launcher/tape_acceptance.cc.
+CREATE FUNCTION adopt_tape_content(id int, content jsonb) RETURNS void LANGUAGE plpgsql
+SET search_path = fta, public AS $$
+DECLARE
+  -- swap_in_segments takes the segments for which a mount has jobs.
+  mount mounts := jsonb_populate_record(NULL::mounts, jsonb_build_object('mount_id', -1, 'tape_id', id));
+  adopted written_segment[] := ARRAY(SELECT jsonb_populate_recordset(NULL::written_segment, content->'adopted'));
+  erased_ids bigint[] := to_text_array(content->'erased_file_ids')::bigint[];
+  new_generation bigint := content->>'generation';
+  total record;
+BEGIN
+  PERFORM detach_erased_segments(id, erased_ids);
+  UPDATE tapes
+  SET truncated_lengths = CASE WHEN generation = new_generation THEN truncated_lengths
+                               ELSE array_fill((content->>'retained_length')::bigint,
+                                               ARRAY[(content->>'truncation_count')::int]) END,
+      generation = new_generation, past_end_positions = '{}', end_position = (content->>'end_position')::bigint,
+      last_file_id = (content->>'last_file_id')::bigint, is_scratch = false, is_full = is_retired, is_repacking = false,
+      repack_position = 0, prefix_delete_at_s = NULL, intact_length = NULL, has_salvageable_data = false,
+      verify_position = 0
+  WHERE tape_id = id;
+  INSERT INTO archive_jobs (file_id, copy_number, pool_id, size, dataset_id, created_at_s, is_repack, mount_id)
+  SELECT DISTINCT ON (file_id, copy_number) file_id, copy_number, (SELECT pool_id FROM tapes WHERE tape_id = id), size,
+         dataset_id, get_time(), is_archived, mount.mount_id
+  FROM unnest(adopted) JOIN files USING (file_id, size)
+  ON CONFLICT (file_id, copy_number) DO UPDATE SET mount_id = excluded.mount_id, retry_at_s = NULL;
+  SELECT count(*) file_count, coalesce(sum(size), 0) byte_count, max(size) max_size
+  INTO total FROM unnest(swap_in_segments(mount, adopted, true));
+  UPDATE tapes SET live_file_count = live_file_count + total.file_count, live_bytes = live_bytes + total.byte_count,
+                   max_file_bytes = greatest(max_file_bytes, total.max_size),
+                   (dead_bytes, first_dead_position, oldest_delete_at_s) = (
+                     SELECT gap_bytes, CASE WHEN gap_bytes > 0 THEN 0 END,
+                            CASE WHEN gap_bytes > 0 THEN coalesce(oldest_delete_at_s, get_time()) END
+                     FROM count_gap_bytes(id, end_position) gap_bytes)
+  WHERE tape_id = id;
+  PERFORM reconcile_files(erased_ids), start_sweep(id);
+END $$;

@@ -1,0 +1,149 @@
+#include "launcher/tape_acceptance.h"
+
+#include <fcntl.h>
+
+#include <set>
+
+#include "tape/cartridge_files.h"
+#include "tape/cartridge_reader.h"
+#include "tape/segment_check.h"
+
+namespace fta::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+using Segments = std::vector<catalog::Segment>;
+
+// What the catalog is to record of a cartridge.
+struct TapeContent {
+  int64_t generation = 0;
+  int64_t truncation_count = 0;                 // Since its label was written.
+  int64_t retained_length = tape::kLabelBytes;  // The end of the last recorded segment that it still has.
+  int64_t end_position = 0;                     // Zero if it has no file of the catalog.
+  FileId last_file_id;
+  std::vector<FileId> erased_file_ids;
+  Segments adopted;
+  FTA_FIELDS(TapeContent, generation, truncation_count, retained_length, end_position, last_file_id, erased_file_ids,
+             adopted)
+};
+
+// Returns the unrecorded copies of the catalog's files from start_position on, in position order.
+Result<Segments> list_known_segments(catalog::Connection& connection, const tape::CartridgeReader& reader,
+                                     int64_t start_position) {
+  Segments stored;
+  const Status listing = reader.list_files([&](int64_t position, const tape::FileHeader& header) -> Status {
+    if (position < start_position) return {};
+    stored.push_back({header.file_id, header.copy_number, position, header.get_length(), header.size, header.adler32});
+    return {};
+  });
+  if (!listing && listing.error().code != ErrorCode::corrupt) FTA_TRY(listing);  // A crash leaves an incomplete file.
+  return run_query(connection, fmt::format("SELECT fta.select_known_segments({}, $1)", reader.get_label().tape_id),
+                   {format_json(stored).c_str()})
+      .and_then(parse_json<Segments>);
+}
+
+// A read error is no evidence that the segment is gone.
+Result<bool> matches_segment(const Result<tape::FileHeader>& header, const catalog::Segment& segment) {
+  if (!header && header.error().code != ErrorCode::corrupt) FTA_TRY(header);
+  return header && tape::check_header(*header, segment) && header->get_length() == segment.length;
+}
+
+Result<TapeContent> read_content(catalog::Connection& connection, const tape::CartridgeReader& reader,
+                                 const catalog::TapeInfo& record, int64_t generation) {
+  TapeContent content{generation, generation - reader.get_label().generation};
+  const auto extend_to_segment = [&](const catalog::Segment& segment) {
+    if (segment.position < content.end_position) return;
+    content.end_position = segment.position + segment.length;
+    content.last_file_id = segment.file_id;
+  };
+  const bool is_only_appended = generation == record.generation;
+  std::set<FileId> retained_ids;
+  if (!is_only_appended) {
+    const std::string sql = fmt::format(
+        "SELECT coalesce(json_agg(segment), '[]') FROM (SELECT segments.*, size, adler32 "
+        "FROM segments JOIN files USING (file_id) WHERE tape_id = {}) segment",
+        record.tape_id);
+    for (const catalog::Segment& segment : FTA_TRY(run_query(connection, sql).and_then(parse_json<Segments>))) {
+      if (FTA_TRY(matches_segment(reader.read_file_header(segment.position), segment))) {
+        retained_ids.insert(segment.file_id);
+        extend_to_segment(segment);
+      } else {
+        content.erased_file_ids.push_back(segment.file_id);
+      }
+    }
+    content.retained_length = std::max(content.retained_length, content.end_position);
+  }
+  for (const catalog::Segment& segment :
+       FTA_TRY(list_known_segments(connection, reader, is_only_appended ? record.end_position : 0))) {
+    if (retained_ids.contains(segment.file_id)) continue;
+    if (!FTA_TRY(matches_segment(reader.extract_file(segment.position, tape::discard_bytes), segment))) continue;
+    content.adopted.push_back(segment);
+    extend_to_segment(segment);
+  }
+  return content;
+}
+
+// Returns nothing unless the cartridge is ahead of `record`, and the record must change for a file of the catalog.
+Result<std::optional<TapeContent>> find_newer_content(catalog::Connection& connection, const fs::path& path,
+                                                      const catalog::TapeInfo& record,
+                                                      const std::optional<tape::CartridgeMemory>& memory) {
+  const Result<tape::CartridgeReader> reader = tape::CartridgeReader::open(path);
+  if (!reader || reader->get_label().tape_id != record.tape_id) return std::nullopt;
+  const tape::Label& label = reader->get_label();
+  const int64_t generation = std::max(label.generation, memory ? memory->label.generation : 0);
+  const bool is_appended = generation == record.generation && !record.intact_length &&
+                           std::cmp_greater(fs::file_size(path), record.end_position);
+  if (label.generation < record.get_label_generation() || !(is_appended || generation > record.generation)) {
+    return std::nullopt;
+  }
+  TapeContent content = FTA_TRY(read_content(connection, *reader, record, generation));
+  return content.end_position == 0 ? std::nullopt : std::optional(std::move(content));
+}
+
+Status accept_tape(const fs::path& path, catalog::Connection& connection, const Quarantine& quarantine) {
+  const fs::path library = path.parent_path();
+  const catalog::TapeInfo record =
+      FTA_TRY(run_query(connection, "SELECT coalesce((SELECT to_json(tapes) FROM tapes WHERE name = $1), '{}')",
+                        {path.stem().c_str()})
+                  .and_then(parse_json<catalog::TapeInfo>));
+  const File memory_file = FTA_TRY(File::open(tape::get_memory_path(library, path.stem()), O_RDWR | O_CREAT));
+  tape::CartridgeState state = FTA_TRY(tape::read_cartridge_state(memory_file));
+  const std::optional<TapeContent> content = FTA_TRY(find_newer_content(connection, path, record, state.memory));
+  const int64_t generation = content ? content->generation : record.generation;
+  const int64_t end_position = content ? content->end_position : record.end_position;
+  if (end_position == 0 || (state.memory && (state.memory->label.tape_id != record.tape_id ||
+                                             state.memory->label.generation > generation))) {
+    FTA_TRY(quarantine.add_file(path, library, false, "the catalog does not record its generation"));
+    state = {};
+  } else if (std::cmp_greater(fs::file_size(path), record.end_position) || generation != record.generation) {
+    FTA_TRY(
+        quarantine.add_file(path, library, true, fmt::format("the catalog records its first {} bytes", end_position)));
+  }
+  if (content) {
+    fmt::print("update the records of {}: it has gained {} and lost {} copies of the catalog's files\n", path.string(),
+               content->adopted.size(), content->erased_file_ids.size());
+  }
+  if (quarantine.is_dry_run) return {};
+  if (content) {
+    FTA_TRY(run_query(connection, fmt::format("SELECT fta.adopt_tape_content({}, $1)", record.tape_id),
+                      {format_json(*content).c_str()}));
+  }
+  if (state.memory) {
+    state.memory->label.generation = content ? generation : state.memory->label.generation;
+    state.memory->end_position = content ? end_position : std::min(state.memory->end_position, end_position);
+  }
+  FTA_TRY(tape::write_cartridge_state(memory_file, state));
+  return memory_file.sync();
+}
+
+}  // namespace
+
+Status accept_library(const fs::path& library, catalog::Connection& connection, const Quarantine& quarantine) {
+  if (!fs::exists(library)) return {};  // It has never been started.
+  for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(library), {})) {
+    if (path.extension() == ".tape" && fs::file_size(path) > 0) FTA_TRY(accept_tape(path, connection, quarantine));
+  }
+  return {};
+}
+
+}  // namespace fta::launcher

@@ -1,0 +1,103 @@
+"""Accepting an older catalog loses the newer names, but no older file whose bytes exist."""
+
+import os
+import shutil
+
+import pytest
+
+from backup_harness import wait_for_all_backups
+from harness import wait_until
+from test_disk_identity import unmount
+
+pytestmark = pytest.mark.settings(catalog_members=1, backup_nodes=1, backup_is_synchronous=False,
+                                  delete_grace_fraction=0)
+
+
+def write_files(cluster, directory, count=4):
+    contents = {f"{directory}/{index}": os.urandom(20_000) for index in range(count)}
+    for path, content in contents.items():
+        cluster.write_file(path, content)
+    return contents
+
+
+def end_backup(cluster):
+    wait_for_all_backups(cluster.up("--wait"))
+    cluster.kill("backup-0")
+
+
+def restore_backup(cluster):
+    cluster.down()
+    shutil.rmtree(cluster.get_data_directory("catalog-0") / "postgresql")
+    cluster.run_fta("cluster", "restore-catalog", "catalog-0", "--from", cluster.get_data_directory("backup-0"))
+    cluster.up("--catalog-only")
+
+
+def accept_backup(cluster):
+    restore_backup(cluster)
+    for _ in range(2):  # As after an interruption.
+        cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
+    cluster.up()
+
+
+def list_tapes(cluster, content):
+    return {path.stem for path in cluster.directory.glob("library-*/*.tape") if content in path.read_bytes()}
+
+
+def check_files(cluster, contents):
+    """New files must overwrite none of `contents`."""
+    later = write_files(cluster, "/later")
+    cluster.evict(list(later))
+    assert {cluster.get_locality(path) for path in contents} <= {"TAPE", "DISK_AND_TAPE"}
+    assert cluster.recall([*contents, *later]) == contents | later
+    cluster.check_audit()
+
+
+@pytest.mark.settings(reclaim_deadline_s=6)
+def test_files_before_a_later_truncation_stay(cluster):
+    cluster.evict(list(contents := write_files(cluster, "/older")))
+    [(last_path, last_content)] = write_files(cluster, "/last", 1).items()
+    cluster.evict([last_path])
+    end_backup(cluster)
+    assert cluster.delete(last_path).status_code == 204
+    wait_until(lambda: not list_tapes(cluster, last_content), description="the reclaim")
+    cluster.evict(list(newer := write_files(cluster, "/newer")))
+    accept_backup(cluster)
+    assert cluster.get("/newer/0").status_code == 404
+    assert any(newer["/newer/0"] in path.read_bytes() for path in cluster.directory.glob("library-*/unrecorded/*/*"))
+    cluster.wait_for_locality([last_path], ["LOST"])
+    assert cluster.delete(last_path).status_code == 204
+    check_files(cluster, contents)
+
+
+def test_files_that_were_archived_and_evicted_later_stay(cluster):
+    cluster.run_fta("drive", "down", "--all")
+    contents = write_files(cluster, "/older")
+    end_backup(cluster)
+    cluster.run_fta("drive", "up", "--all")
+    cluster.evict([*contents, *write_files(cluster, "/newer")])
+    wait_until(lambda: not list(cluster.directory.glob("buffer-*/replicas/*/*")), description="the unlinks")
+    accept_backup(cluster)
+    cluster.run_fta("drive", "up", "--all")
+    check_files(cluster, contents)
+
+
+def test_files_that_were_repacked_later_stay(cluster):
+    cluster.evict(list(contents := write_files(cluster, "/older")))
+    end_backup(cluster)
+    tapes = list_tapes(cluster, contents["/older/0"])
+    cluster.run_fta("tape", "retire", *tapes)
+    wait_until(lambda: not tapes & list_tapes(cluster, contents["/older/0"]), description="the erasure")
+    cluster.evict(list(contents))
+    accept_backup(cluster)
+    check_files(cluster, contents)
+
+
+def test_acceptance_needs_every_disk_that_the_catalog_records(cluster):
+    end_backup(cluster)
+    restore_backup(cluster)
+    for path in cluster.directory.glob("secrets/*.disk-used"):
+        path.unlink()
+    for name in ("buffer-1", "library-1"):
+        with unmount(cluster.directory, name, has_mount_point=True):
+            result = cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog", check=False)
+        assert result.returncode != 0 and f"{name} has no" in result.stderr
