@@ -251,22 +251,17 @@ Result<std::vector<std::string>> list_file_keys(const std::filesystem::path& pat
   return keys;
 }
 
-Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::string& host_name) {
+Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::string& host_name,
+                                const std::function<Status(Settings&)>& apply_overrides) {
+  constexpr int kUnsetCount = std::numeric_limits<int>::max();
   Inventory inventory;
+  inventory.settings.backup_nodes = kUnsetCount;
   FTA_TRY(read_toml_file(path, inventory));
+  if (apply_overrides) FTA_TRY(apply_overrides(inventory.settings));
   FTA_TRY(check_host_spellings(inventory.hosts));
-  const bool has_implicit_backups =
-      inventory.hosts.size() > 1 && std::ranges::none_of(inventory.hosts, has_backup_node);
-  if (has_implicit_backups) {
-    // The file is read again over different defaults. One failure domain gets only one backup node, which must not
-    // become a single point of failure.
-    std::set<std::string> domains;
-    for (const InventoryHost& host : inventory.hosts) domains.insert(get_value_or(host.failure_domain, host.name));
-    const bool has_several_backups = domains.size() > 1 && inventory.settings.backup_nodes != 1;
-    inventory = {};
-    inventory.settings.backup_nodes = kDefaultBackupNodeCount;
-    inventory.settings.backup_is_synchronous = has_several_backups;
-    FTA_TRY(read_toml_file(path, inventory));
+  const bool has_explicit_backup_count = inventory.settings.backup_nodes != kUnsetCount;
+  if (!has_explicit_backup_count) {
+    inventory.settings.backup_nodes = inventory.hosts.size() > 1 ? kDefaultBackupNodeCount : 0;
   }
   const std::filesystem::path base_directory = std::filesystem::absolute(path).parent_path();
   HostPlan plan{
@@ -284,7 +279,15 @@ Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::st
   if (plan.directory.empty()) {
     return make_error(ErrorCode::invalid_argument, "{} has no host named \"{}\"", path.string(), host_name);
   }
-  if (has_implicit_backups) FTA_TRY(add_implicit_backup_nodes(inventory.hosts, host_name, plan));
+  if (std::ranges::none_of(inventory.hosts, has_backup_node)) {
+    FTA_TRY(add_implicit_backup_nodes(inventory.hosts, host_name, plan));
+  }
+  const auto backup_count = std::ssize(select_nodes(plan.config.nodes, Role::backup));
+  if (has_explicit_backup_count && backup_count < inventory.settings.backup_nodes) {
+    return make_error(ErrorCode::invalid_argument,
+                      "backup_nodes is {}, but {} provides only {}; list more nodes with role = \"backup\"",
+                      inventory.settings.backup_nodes, path.string(), backup_count);
+  }
   return plan;
 }
 

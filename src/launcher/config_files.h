@@ -1,6 +1,7 @@
 // The TOML files that operators write. An error names the file and the line.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "common/config.h"
@@ -19,8 +20,10 @@ struct HostPlan {
   std::set<std::string> positional_library_names;
 };
 
-// Returns the whole cluster, and the part of it that runs on `host_name`.
-Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::string& host_name);
+// Returns the whole cluster, and the part of it that runs on `host_name`. `apply_overrides` changes the file's
+// settings before any node is derived from them.
+Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::string& host_name,
+                                const std::function<Status(Settings&)>& apply_overrides = {});
 
 // Fails, with the keys to add to the inventory, if adding, removing or reordering entries has changed the port of a
 // node or the pool of a library of `previous`. Keeping the previous values instead would make this host disagree with

@@ -81,7 +81,7 @@ TEST(Inventory, GetsTwoBackupNodesInDifferentDomainsAwayFromMembers) {
   EXPECT_THAT(resolve_inventory(text, "d").node_names, ElementsAre("d-buffer", "d-backup"));
   EXPECT_EQ(format_json(resolve_inventory(text, "a").config), format_json(resolve_inventory(text, "e").config));
   EXPECT_TRUE(resolve_inventory(text).config.settings.backup_is_synchronous);
-  EXPECT_FALSE(resolve_inventory("[settings]\nbackup_nodes = 1\n" + text).config.settings.backup_is_synchronous);
+  EXPECT_TRUE(resolve_inventory("[settings]\nbackup_nodes = 1\n" + text).config.settings.backup_is_synchronous);
 }
 
 TEST(Inventory, KeepsExplicitBackupChoices) {

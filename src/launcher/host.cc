@@ -39,8 +39,27 @@ Result<Host> Host::open(const std::filesystem::path& directory) {
   host.status_ = FTA_TRY(read_cluster_status(directory));
   host.config_ = FTA_TRY(read_cluster_config(directory));
   host.directory_ = std::filesystem::canonical(directory);
+  host.rebase_paths();
   host.scan_processes();
   return host;
+}
+
+// The log paths stay, because they show the former directory until `up` rewrites both files.
+void Host::rebase_paths() {
+  if (status_.nodes.empty()) return;
+  const auto former_directory = std::filesystem::path(status_.nodes.front().log_path).parent_path().parent_path();
+  std::error_code ignored;
+  has_moved_ = !std::filesystem::equivalent(former_directory, directory_, ignored);
+  if (!has_moved_) return;
+  const auto rebase_path = [&](std::string& path) {
+    const std::filesystem::path relative_path = std::filesystem::path(path).lexically_relative(former_directory);
+    if (!relative_path.empty() && *relative_path.begin() != "..") path = directory_ / relative_path;
+  };
+  rebase_path(config_.secrets_directory);
+  for (NodeConfig& node : config_.nodes) rebase_path(node.data_directory);
+  for (LibraryConfig& library : config_.libraries) rebase_path(library.directory);
+  for (NodeStatus& node : status_.nodes) rebase_path(node.data_directory);
+  std::ranges::for_each(status_.library_directories, rebase_path);
 }
 
 Result<Host> Host::create(const std::filesystem::path& directory, const ClusterConfig& config,
@@ -62,6 +81,12 @@ Result<Host> Host::create(const std::filesystem::path& directory, const ClusterC
          .log_path = directory / "logs" / (node.name + ".log")});
     for (const NodeStatus& previous_node : previous ? previous->nodes : std::vector<NodeStatus>()) {
       if (previous_node.name == node.name) status.nodes.back().pid = previous_node.pid;
+    }
+  }
+  // A node that the inventory has dropped stays listed while it runs, so that `down` and `kill` reach it.
+  if (auto previous_host = open(directory)) {
+    for (const NodeStatus& node : previous_host->status_.nodes) {
+      if (node.pid != 0 && std::ranges::count(node_names, node.name) == 0) status.nodes.push_back(node);
     }
   }
   for (const LibraryConfig& library : config.libraries) {
@@ -101,7 +126,16 @@ std::vector<disk::Disk> Host::list_disks() const {
   return disks;
 }
 
+bool Host::is_blocked_by_read_only_disk(const NodeStatus& node) const {
+  if (node.pid != 0 || node.role == Role::buffer || node.role == Role::backup) return false;
+  return disk::is_read_only(node.data_directory);
+}
+
 std::string Host::read_disk_alarm(const std::string& node_name) const {
+  const auto node = std::ranges::find(status_.nodes, node_name, &NodeStatus::name);
+  if (node != status_.nodes.end() && is_blocked_by_read_only_disk(*node)) {
+    return fmt::format("not started, because {} is read-only", node->data_directory);
+  }
   return read_file(disk::get_alarm_path(directory_, node_name)).value_or("");
 }
 
@@ -135,6 +169,10 @@ Status Host::kill_orphan_processes() const {
 Status Host::save_status() const { return replace_file(directory_ / kStatusFile, format_json(status_) + "\n"); }
 
 Status Host::start_node(NodeStatus& node, const std::vector<int>& inherited_descriptors) const {
+  if (has_moved_) {
+    return make_error(ErrorCode::precondition_failed, "{} has moved; run `fta cluster up`, which updates its paths",
+                      directory_.string());
+  }
   std::vector<std::string> arguments = {
       FTA_TRY(find_sibling_program(node.role == Role::catalog || node.role == Role::backup ? "fta" : "ftad"))};
   if (node.role == Role::catalog) arguments.insert(arguments.end(), {"cluster", "run-catalog-member"});

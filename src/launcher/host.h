@@ -19,7 +19,7 @@ class Host {
   static constexpr const char* kConfigFile = "ftad.json";
   static constexpr const char* kStatusFile = "cluster.json";
 
-  // Reads an existing cluster directory.
+  // Reads an existing cluster directory. If it was moved or copied, the paths in it refer to its new location.
   static Result<Host> open(const std::filesystem::path& directory);
   // Writes the configuration and the status of the nodes in `node_names`.
   static Result<Host> create(const std::filesystem::path& directory, const ClusterConfig& config,
@@ -34,7 +34,9 @@ class Host {
 
   // Returns the disks of this machine's libraries, buffer nodes and backup nodes.
   std::vector<disk::Disk> list_disks() const;
-  // Returns "" unless the node waits for its disk, or did when it stopped.
+  // True if the node is down, and would exit at its start. Buffer and backup nodes wait for their disks instead.
+  bool is_blocked_by_read_only_disk(const NodeStatus& node) const;
+  // Returns "" unless the node waits for its disk, did when it stopped, or is blocked by a read-only one.
   std::string read_disk_alarm(const std::string& node_name) const;
   // A node that still waits raises the alarm again, after its next check of the disk.
   Status clear_disk_alarm(const std::string& node_name) const;
@@ -52,7 +54,10 @@ class Host {
   Status stop_nodes(const std::vector<NodeStatus*>& nodes);
 
  private:
+  void rebase_paths();
+
   std::filesystem::path directory_;
+  bool has_moved_ = false;  // Since the last `up`.
   ClusterConfig config_;
   ClusterStatus status_;
 };

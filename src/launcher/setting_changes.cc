@@ -1,5 +1,9 @@
 #include "launcher/setting_changes.h"
 
+#include <sys/stat.h>
+
+#include "catalog/backup_operations.h"
+#include "common/clock.h"
 #include "common/settings.h"
 
 namespace fta::launcher {
@@ -32,6 +36,54 @@ std::string describe_change(std::string_view key, const json::value& previous, c
   return fmt::format("{}: {} -> {}", key, format_value(previous), format_value(next));
 }
 
+// Resets `next`, a node or a library, to `previous`.
+template <class Entry>
+void defer_fields(const Entry& previous, Entry& next, std::vector<std::string>& changes) {
+  const json::value previous_fields = to_json(previous);
+  const json::value next_fields = to_json(std::exchange(next, previous));
+  for (const auto& field : previous_fields.as_object()) {
+    const std::string key(field.key());
+    if (field.value() == next_fields.at(key)) continue;
+    changes.push_back(describe_change(key + " of " + previous.name, field.value(), next_fields.at(key)));
+  }
+}
+
+void defer_node_changes(Host& host, HostPlan& plan, std::vector<std::string>& changes) {
+  const std::vector<NodeConfig>& previous_nodes = host.get_config().nodes;
+  bool has_pending_removal = false;
+  for (const NodeStatus& node : host.get_status().nodes) {
+    const auto previous = std::ranges::find(previous_nodes, node.name, &NodeConfig::name);
+    if (std::ranges::count(plan.node_names, node.name) == 0) {
+      if (node.pid == 0 || node.role == Role::backup) continue;
+      changes.push_back("the removal of " + node.name);
+      has_pending_removal = true;
+    } else if (previous != previous_nodes.end()) {
+      defer_fields(*previous, *std::ranges::find(plan.config.nodes, node.name, &NodeConfig::name), changes);
+    }
+  }
+  // A new node can be a running one under another name, with its port and directory.
+  for (const NodeConfig& node : plan.config.nodes) {
+    if (!has_pending_removal || node.role == Role::backup || host.find_node(node.name)) continue;
+    if (std::erase(plan.node_names, node.name) > 0) changes.push_back("the addition of " + node.name);
+  }
+}
+
+// All tape servers of a library must use one directory.
+void defer_library_changes(const Host& host, ClusterConfig& config, std::vector<std::string>& changes) {
+  const std::vector<disk::Disk> disks = host.list_disks();
+  for (const LibraryConfig& previous : host.get_config().libraries) {
+    const catalog::DiskOwner owner{catalog::DiskKind::library, previous.name};
+    if (std::ranges::count(disks, owner, &disk::Disk::owner) == 0) continue;
+    const auto next = std::ranges::find(config.libraries, previous.name, &LibraryConfig::name);
+    if (next != config.libraries.end()) {
+      defer_fields(previous, *next, changes);
+    } else if (std::ranges::count(config.nodes, previous.name, &NodeConfig::library) > 0) {
+      changes.push_back("the removal of " + previous.name);
+      config.libraries.push_back(previous);
+    }
+  }
+}
+
 }  // namespace
 
 Result<Settings> get_remembered_settings(const Settings& previous, const UpOptions& options) {
@@ -58,7 +110,8 @@ Status restore_settings(const std::filesystem::path& directory, const Settings& 
   return save_cluster_config(directory / Host::kConfigFile, config);
 }
 
-Result<std::vector<std::string>> defer_changes(Host& host, ClusterConfig& config) {
+Result<std::vector<std::string>> defer_changes(Host& host, HostPlan& plan) {
+  ClusterConfig& config = plan.config;
   std::vector<std::string> changes;
   if (!host.has_running_node()) return changes;
   const json::object counts = to_json(TopologySettings()).as_object();
@@ -69,20 +122,38 @@ Result<std::vector<std::string>> defer_changes(Host& host, ClusterConfig& config
     changes.push_back(describe_change(key, value, next_values.at(key)));
     FTA_TRY(assign_setting(config.settings, key, value));
   }
-  const std::vector<NodeConfig>& previous_nodes = host.get_config().nodes;
-  for (const NodeStatus& node : host.get_status().nodes) {
-    const auto previous = std::ranges::find(previous_nodes, node.name, &NodeConfig::name);
-    const auto next = std::ranges::find(config.nodes, node.name, &NodeConfig::name);
-    if (node.pid == 0 || previous == previous_nodes.end() || next == config.nodes.end()) continue;
-    const json::value previous_fields = to_json(*previous);
-    const json::value next_fields = to_json(std::exchange(*next, *previous));
-    for (const auto& field : previous_fields.as_object()) {
-      const std::string key(field.key());
-      if (field.value() == next_fields.at(key)) continue;
-      changes.push_back(describe_change(key + " of " + node.name, field.value(), next_fields.at(key)));
+  if (const std::string& previous = host.get_config().secrets_directory; previous != config.secrets_directory) {
+    std::error_code ignored;
+    if (!std::filesystem::equivalent(previous, config.secrets_directory, ignored)) {
+      changes.push_back(describe_change("secrets_directory", to_json(previous), to_json(config.secrets_directory)));
     }
+    config.secrets_directory = previous;
   }
+  defer_node_changes(host, plan, changes);
+  defer_library_changes(host, config, changes);
   return changes;
+}
+
+Status stop_unlisted_backup_nodes(Host& host, const HostPlan& plan) {
+  std::vector<NodeStatus*> nodes;
+  for (NodeStatus& node : host.get_status().nodes) {
+    if (node.role == Role::backup && std::ranges::count(plan.node_names, node.name) == 0) nodes.push_back(&node);
+  }
+  return nodes.empty() ? Status() : host.stop_nodes(nodes);
+}
+
+int64_t compute_inventory_version(const HostPlan& plan, const UpOptions& options) {
+  const auto to_version = [](double time_s) { return static_cast<int64_t>(time_s * 1e6); };
+  struct stat file {};
+  const bool has_file = ::stat(options.inventory_file.c_str(), &file) == 0;
+  const int64_t file_version = has_file ? file.st_mtim.tv_sec * 1'000'000 + file.st_mtim.tv_nsec / 1000 : 0;
+  const auto previous = read_cluster_config(plan.directory);
+  if (!previous) return has_file ? file_version : to_version(get_unix_time_s());
+  if (catalog::make_backup_inventory(*previous).node_names == catalog::make_backup_inventory(plan.config).node_names) {
+    return std::max(previous->inventory_version, file_version);
+  }
+  // --set, or the return to an earlier file, changes the list without a newer file.
+  return std::max({previous->inventory_version + 1, file_version, to_version(get_unix_time_s())});
 }
 
 }  // namespace fta::launcher

@@ -15,8 +15,15 @@ Status save_config_file_keys(const UpOptions& options);
 // After a failed start of a local cluster, whose new settings may be the cause.
 Status restore_settings(const std::filesystem::path& directory, const Settings& previous);
 
-// Nodes read their configuration only at start. Resets the parts of `config` that the running nodes of `host` would
-// ignore to the values in use, and describes each difference.
-Result<std::vector<std::string>> defer_changes(Host& host, ClusterConfig& config);
+// Nodes read their configuration only at start. If any node of `host` runs, resets the settings and this machine's
+// nodes and libraries in `plan` to the values in use, and describes each difference.
+Result<std::vector<std::string>> defer_changes(Host& host, HostPlan& plan);
+
+// Unlike other nodes, backup nodes follow the inventory at once: one that it does not list confirms nothing.
+Status stop_unlisted_backup_nodes(Host& host, const HostPlan& plan);
+
+// Returns the ClusterConfig::inventory_version of `plan`: the time of the inventory's last modification, or of the
+// last `up` that changed the backup nodes. It never decreases.
+int64_t compute_inventory_version(const HostPlan& plan, const UpOptions& options);
 
 }  // namespace fta::launcher

@@ -5,6 +5,8 @@
 #include <cmath>
 
 #include "backup/backup_directory.h"
+#include "catalog/backup_operations.h"
+#include "catalog/catalog.h"
 #include "catalog_member/members.h"
 #include "catalog_member/postgresql.h"
 #include "common/clock.h"
@@ -49,8 +51,8 @@ Status apply_overrides(Settings& settings, const UpOptions& options) {
 }
 
 Result<HostPlan> plan_inventory_host(const UpOptions& options) {
-  HostPlan plan = FTA_TRY(read_inventory(options.inventory_file, options.host_name));
-  FTA_TRY(apply_overrides(plan.config.settings, options));
+  const auto override_settings = [&](Settings& settings) { return apply_overrides(settings, options); };
+  HostPlan plan = FTA_TRY(read_inventory(options.inventory_file, options.host_name, override_settings));
   FTA_TRY(complete_topology(plan.config));
   // The default storage class is created with the catalog, so another value would be ignored.
   const auto previous = read_cluster_config(plan.directory);
@@ -150,8 +152,10 @@ class Startup {
     const bool waits = options.inventory_file.empty() || options.waits_for_other_hosts;
     if (waits) FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_catalog(false); }));
     if (!options.is_catalog_only) FTA_TRY(start_nodes(false));
+    const double started_at_s = get_monotonic_s();
+    if (!options.inventory_file.empty()) publish_backup_inventory();
     if (!waits) {
-      sleep_for(kEarlyFailureWindowS);
+      sleep_for(std::max(0.0, started_at_s + kEarlyFailureWindowS - get_monotonic_s()));
       return check_processes();
     }
     for (const NodeConfig& node : host_.get_config().nodes) {
@@ -176,11 +180,17 @@ class Startup {
     for (NodeStatus& node : host_.get_status().nodes) {
       if ((node.role == Role::catalog) != is_catalog) continue;
       if (node.is_paused) FTA_TRY(resume_processes({host_.get_tag(node)}));
-      if (node.pid != 0) continue;
+      if (node.pid != 0 || host_.is_blocked_by_read_only_disk(node)) continue;
       started_nodes_.push_back(&node);
       FTA_TRY(host_.start_node(node, port_descriptors_));
     }
     return host_.save_status();
+  }
+
+  // For an edit that starts no process. If it fails, the next `up`, primary or backup node records the list.
+  void publish_backup_inventory() const {
+    catalog::Catalog catalog(host_.get_config(), {.waits_for_backup = false});
+    std::ignore = catalog.call(catalog::make_backup_inventory(host_.get_config()), kEarlyFailureWindowS);
   }
 
   Status check_processes() {
@@ -319,21 +329,26 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
   FTA_TRY(create_synced_directories(plan.directory));
   const File lock = FTA_TRY(Host::lock(plan.directory));
   if (is_local && !read_cluster_config(plan.directory)) FTA_TRY(auth::create_secrets(plan.config.secrets_directory));
-  auth::Secrets secrets = FTA_TRY(auth::read_secrets(plan.config.secrets_directory));
-  plan.config.cluster_id = secrets.cluster_id;
-  plan.config.catalog_password = secrets.catalog_password;
-  if (!is_local) {
-    const ClusterConfig previous = read_cluster_config(plan.directory).value_or(ClusterConfig());
-    const std::vector<NodeConfig> previous_members = select_nodes(previous.nodes, Role::catalog);
-    FTA_TRY(check_retained_members(plan.config, previous_members, secrets));
-    FTA_TRY(check_catalog_is_listed(plan, previous_members, secrets, options.updates_members));
-  }
   const auto ports = is_local ? FTA_TRY(assign_ports(plan)) : nullptr;
   // The nodes that are down must start even while an edit waits for this machine's restart.
   auto previous = Host::open(plan.directory);
-  const auto deferred_changes = previous ? FTA_TRY(defer_changes(*previous, plan.config)) : std::vector<std::string>();
+  const auto deferred_changes = previous ? FTA_TRY(defer_changes(*previous, plan)) : std::vector<std::string>();
+  auth::Secrets secrets = FTA_TRY(auth::read_secrets(plan.config.secrets_directory));
+  plan.config.cluster_id = secrets.cluster_id;
+  plan.config.catalog_password = secrets.catalog_password;
+  plan.config.inventory_version = compute_inventory_version(plan, options);
+  if (!is_local) {
+    const ClusterConfig previous_config = read_cluster_config(plan.directory).value_or(ClusterConfig());
+    const std::vector<NodeConfig> previous_members = select_nodes(previous_config.nodes, Role::catalog);
+    FTA_TRY(check_retained_members(plan.config, previous_members, secrets));
+    FTA_TRY(check_catalog_is_listed(plan, previous_members, secrets, options.updates_members));
+  }
   const bool was_running = previous && previous->has_running_node();
   if (!was_running) FTA_TRY(check_copy_authorities(plan));
+  if (previous && !is_local) {
+    FTA_TRY(stop_unlisted_backup_nodes(*previous, plan));
+    FTA_TRY(previous->kill_orphan_processes());  // Host::create forgets an unlisted node that is down.
+  }
 
   Host host = FTA_TRY(Host::create(plan.directory, plan.config, plan.node_names));
   Startup startup(host, std::move(secrets), ports ? ports->get_descriptors() : std::vector<int>());

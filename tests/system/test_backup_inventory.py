@@ -1,0 +1,108 @@
+"""The backup nodes that count are those of the inventory, on every member."""
+
+import shutil
+
+import pytest
+import requests
+
+from harness import wait_until
+from inventory_harness import FULL_HOST, Inventory
+
+BACKUP_HOST = 'nodes = [{role = "backup"}]'
+
+
+@pytest.fixture
+def inventory(make_cluster):
+    return Inventory(make_cluster, 101)
+
+
+def check_no_acknowledgement(host):
+    with pytest.raises(requests.Timeout):
+        host.put("/unacknowledged", b"content", timeout=2)
+
+
+def test_only_backup_node_is_synchronous_and_can_be_added_to_a_running_cluster(inventory):
+    inventory.settings["backup_nodes"] = 0
+    inventory.start_hosts()
+    inventory.settings["backup_nodes"] = 1
+    inventory.write_file()
+    inventory.start_host(0, "--wait")
+    inventory.hosts[0].kill("host0-backup")
+    check_no_acknowledgement(inventory.hosts[0])
+
+
+def test_added_backup_nodes_count_after_a_failover_to_a_member_with_the_former_inventory(inventory):
+    inventory.settings["backup_nodes"] = 0
+    inventory.start_hosts()
+    former_path = shutil.copy2(inventory.path, inventory.directory / "former.toml")
+    inventory.entries[3] = BACKUP_HOST
+    inventory.write_file()
+    inventory.start_host(3, "--wait")
+    inventory.hosts[3].down()
+    check_no_acknowledgement(inventory.hosts[0])
+    index = next(index for index in range(3)
+                 if not inventory.hosts[index].get_node(f"host{index}-catalog", True)["is_leader"])
+    inventory.hosts[index].run_fta("cluster", "switchover", f"host{index}-catalog")
+    inventory.start_host(index, path=former_path)
+    check_no_acknowledgement(inventory.hosts[0])
+
+    former_path.touch()  # It is now the most recently modified inventory.
+    inventory.start_host(index, "--wait", path=former_path)
+    inventory.hosts[0].write_file("/file", b"content")
+
+
+def test_backup_node_of_a_dropped_host_confirms_nothing(inventory):
+    inventory.entries |= {3: BACKUP_HOST, 4: BACKUP_HOST}
+    inventory.start_hosts()
+    del inventory.entries[4]
+    inventory.start_hosts()
+    assert inventory.hosts[4].get_node("host4-backup", True)["pid"]
+    inventory.hosts[3].down()
+    check_no_acknowledgement(inventory.hosts[0])
+    inventory.start_host(3, "--wait")
+    wait_until(lambda: inventory.hosts[0].list_alarm_sources("does not list this backup node") == {"host4-backup"})
+
+
+def test_up_stops_a_backup_node_that_another_host_has_taken_over(inventory):
+    def list_streams():
+        return inventory.hosts[0].query_catalog(
+            "SELECT slot_name FROM pg_replication_slots WHERE active AND slot_name ~ '^fta_backup_' ORDER BY 1")
+
+    inventory.start_hosts()
+    inventory.entries[3] = 'nodes = [{role = "buffer"}]'
+    inventory.start_hosts()
+    wait_until(lambda: list_streams() == [("fta_backup_host0_backup",), ("fta_backup_host3_backup",)], 20)
+
+
+def test_backup_node_count_can_be_overridden_and_is_never_reduced_silently(inventory):
+    inventory.settings["backup_nodes"] = 0
+    inventory.write_file()
+    inventory.start_host(0, "--set=backup_nodes=1")
+    assert inventory.hosts[0].get_node_names("backup") == ["host0-backup"]
+    inventory.entries[3] = BACKUP_HOST
+    inventory.write_file()
+    assert "provides only 1" in inventory.start_host(1, "--set=backup_nodes=2", check=False).stderr
+
+
+def test_backup_node_that_has_never_started_raises_an_alarm(inventory):
+    inventory.entries[3] = BACKUP_HOST
+    inventory.write_file()
+    for index in range(3):
+        inventory.start_host(index)
+    host = inventory.hosts[0]
+    host.wait_until_healthy("host0-buffer")
+    assert host.list_alarm_sources("has not started") == {"host3-backup"}
+    assert 'fta_cluster_backup_age_seconds{node="host3-backup"} +Inf' in host.get("/metrics/cluster").text
+    inventory.start_host(3)
+    wait_until(lambda: not host.list_alarm_sources("has not started"))
+
+
+def test_backup_nodes_follow_a_member_to_its_new_address(inventory):
+    inventory.entries = {0: FULL_HOST, 1: FULL_HOST, 2: 'nodes = [{role = "catalog"}]'}
+    inventory.start_hosts()
+    inventory.hosts[2].down()
+    inventory.addresses[2] = inventory.addresses[4]
+    inventory.write_file()
+    inventory.start_host(2, "--wait")
+    inventory.hosts[2].run_fta("cluster", "switchover", "host2-catalog")
+    inventory.hosts[0].write_file("/file", b"content")

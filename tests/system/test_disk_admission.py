@@ -1,0 +1,35 @@
+"""Disks that are at their paths, but must not be used."""
+
+import json
+import shlex
+import subprocess
+
+import pytest
+
+import harness
+from test_disk_identity import get_disk_alarms, replace_disk, unmount, wait_for_disk_alarms
+
+pytestmark = pytest.mark.settings(catalog_members=1)
+
+
+def test_previous_disk_is_refused_while_its_replacement_is_pending(cluster):
+    cluster.down()
+    with unmount(cluster.directory, "library-0", has_mount_point=True):
+        replace_disk(cluster, "library-0")
+    assert "`replace-disk` has accepted" in get_disk_alarms(cluster.up()).get("library-0", "")
+    replace_disk(cluster, "library-0")
+    wait_for_disk_alarms(cluster.up("--wait"))
+    assert not list(cluster.directory.glob("*.disk-replacement"))
+
+
+@pytest.mark.skipif(subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
+                    reason="needs a mount namespace")
+def test_read_only_disks_keep_only_their_own_nodes_down(cluster):
+    names = ["buffer-2", "scheduler-1", "tape-0"]
+    cluster.down()
+    commands = [["mount", "--bind", "-o", "ro", *[cluster.get_data_directory(name)] * 2] for name in names]
+    commands.append([harness.BIN_DIRECTORY / "fta", "cluster", "up", "--json", "--dir", cluster.directory])
+    script = " && ".join(shlex.join(map(str, command)) for command in commands)
+    nodes = json.loads(subprocess.check_output(["unshare", "--mount", "sh", "-c", script]))["nodes"]
+    cluster.write_file("/file", b"content")
+    assert sorted(node["name"] for node in nodes if "read-only" in node["detail"]) == names
