@@ -25,8 +25,8 @@ BEGIN
   PERFORM pg_logical_emit_message(true, 'fta', '');
 END $$;
 
--- Called by BackupWaiter, outside execute_batch. Writes options->'confirmation', if present, to the WAL. The commits that
--- ended before that call may be acknowledged once `lsn` has reached its `confirmation_lsn`. A node has a slot only
+-- Called by BackupWaiter, outside execute_batch. Writes options->'confirmation', if present, to the WAL. The commits
+-- that ended before that call may be acknowledged once `lsn` has reached its `confirmation_lsn`. A node has a slot only
 -- while its WAL can be restored.
 CREATE FUNCTION get_backup_position(options jsonb) RETURNS jsonb LANGUAGE plpgsql
 SET search_path = fta, public AS $$
