@@ -146,4 +146,13 @@ Result<std::unique_ptr<ReplicaReader>> BufferNode::open_reader(const catalog::En
   return parts_->hot_files.open_reader(entry, offset, length);
 }
 
+std::jthread BufferNode::hold_file(const catalog::Entry& entry) {
+  constexpr double kRenewalIntervalS = 1;
+  const auto take_hold = std::bind_front(&ReplicaClient::hold_file, &parts_->client,
+                                         FileRecord{entry.file_id, entry.size, entry.adler32}, entry.replicas);
+  return run_periodically(kRenewalIntervalS, [take_hold, hold = take_hold()](const std::stop_token&) mutable {
+    if (!hold || !hold()) hold = take_hold();
+  });
+}
+
 }  // namespace fta::buffer

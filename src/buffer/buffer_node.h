@@ -32,6 +32,9 @@ class BufferNode {
   NodeId route_read(const catalog::Entry& entry, int64_t byte_count, bool may_redirect);
   Result<std::unique_ptr<ReplicaReader>> open_reader(const catalog::Entry& entry, int64_t offset, int64_t length);
 
+  // See ReplicaClient::hold_file. The hold lasts until the returned thread is destroyed.
+  std::jthread hold_file(const catalog::Entry& entry);
+
  private:
   struct Parts;
   explicit BufferNode(std::unique_ptr<Parts> parts);

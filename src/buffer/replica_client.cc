@@ -91,10 +91,15 @@ Result<std::unique_ptr<ReplicaReader>> ReplicaClient::open_bulk_reader(const Fil
                                   .replicas = router_->rank_replicas(replicas),
                                   .get_weight = std::bind_front(get_source_weight, std::cref(*router_)),
                                   .open_range = std::bind_front(&ReplicaRouter::open_reader, router_.get())};
-  for (const ReplicaLocation& replica : options.replicas) {
-    if (!options.hold) options.hold = router_->hold_replica(replica, file).value_or(nullptr);
-  }
+  options.hold = hold_file(file, replicas);
   return std::make_unique<ParallelReader>(std::move(options), stream_budget_);
+}
+
+ReplicaHold ReplicaClient::hold_file(const FileRecord& file, const std::vector<ReplicaLocation>& replicas) {
+  for (const ReplicaLocation& replica : router_->rank_replicas(replicas)) {
+    if (auto hold = router_->hold_replica(replica, file)) return *hold;
+  }
+  return nullptr;
 }
 
 Result<std::unique_ptr<ReplicaWriter>> ReplicaClient::open_writer(const FileRecord& file,

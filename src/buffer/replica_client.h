@@ -44,6 +44,9 @@ class ReplicaReader {
   virtual Result<std::string_view> read() = 0;
 };
 
+// Keeps a replica from eviction until it is destroyed. Calling it restarts the idle timeout of the replica's node.
+using ReplicaHold = std::function<Status()>;
+
 // Passes each part that `reader` returns to `consume`.
 template <class Consumer>
 Status read_all(ReplicaReader& reader, Consumer consume) {
@@ -86,6 +89,9 @@ class ReplicaClient {
   // check the Adler-32. Precondition: this node holds none of `replicas`. Errors: those of open_reader.
   Result<std::unique_ptr<ReplicaReader>> open_bulk_reader(const FileRecord& file,
                                                           const std::vector<catalog::ReplicaLocation>& replicas);
+
+  // Keeps the nearest of `replicas` that exists from eviction. Returns null if no node accepts the hold.
+  ReplicaHold hold_file(const FileRecord& file, const std::vector<catalog::ReplicaLocation>& replicas);
 
   // Chooses a buffer node outside `excluded_domain` and reserves file.size bytes of `space_class` on it. Errors:
   // buffer_full and too_few_nodes (try again later), too_large (no node can ever hold the file).

@@ -25,9 +25,6 @@ inline constexpr int64_t kMinBulkBytes = 1 << 20;
 // with `cancelled`.
 using AbandonCheck = std::function<bool()>;
 
-// Keeps a replica on another node from eviction until it is destroyed. Calling it restarts that node's idle timeout.
-using ReplicaHold = std::function<Status()>;
-
 struct SinkRequest {
   catalog::ReplicaKey key;
   catalog::SpaceClass space_class = catalog::SpaceClass::ingest;

@@ -92,7 +92,8 @@ struct DeletedFilePage {
   bool is_purge_pending = false;  // The page is empty, and must be requested again.
   std::vector<DeletedFile> files;
   int64_t next_batch_number = 0;  // Zero on the last page.
-  FTA_FIELDS(DeletedFilePage, is_purge_pending, files, next_batch_number)
+  int64_t disputed_count = 0;     // Files of the delete that no page has yet, because a dispute defers their purge.
+  FTA_FIELDS(DeletedFilePage, is_purge_pending, files, next_batch_number, disputed_count)
 };
 
 // One page of the files of a DeleteRecord.

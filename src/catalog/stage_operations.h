@@ -91,7 +91,8 @@ struct CancelStageFiles {
   FTA_FIELDS(CancelStageFiles, request_id, user, paths, identity)
 };
 
-// Cancels and removes up to `limit` files. The request is gone once item_count < limit. Errors: not_found.
+// Cancels and removes up to `limit` files. Other calls then get not_found, and the request is gone once item_count <
+// limit. Errors: not_found.
 struct DeleteStageRequest {
   FTA_OPERATION(delete_stage_request, bulk, ItemCount)
   std::string request_id;
@@ -101,10 +102,16 @@ struct DeleteStageRequest {
   FTA_FIELDS(DeleteStageRequest, request_id, user, limit, identity)
 };
 
-// Like CancelStageFiles, but ignores unknown paths. For an id that was never issued, drops all the pins of `user` on
-// the files and asks their nodes to evict them; item_count is then the number of replicas that are to be evicted.
+struct ReleaseFilesOutcome {
+  int64_t item_count = 0;               // The replicas that are to be evicted.
+  std::vector<size_t> unknown_indexes;  // Into `paths`: those that are not in the request or, without one, are no file.
+  FTA_FIELDS(ReleaseFilesOutcome, item_count, unknown_indexes)
+};
+
+// Like CancelStageFiles, but an unknown path fails alone. For a string that is no request id, drops all the pins of
+// `user` on the files and asks their nodes to evict them.
 struct ReleaseFiles {
-  FTA_OPERATION(release_files, single, ItemCount)
+  FTA_OPERATION(release_files, single, ReleaseFilesOutcome)
   static constexpr Durability kDurability = Durability::deferred;
   std::string request_id;
   std::string user;

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <random>
 
+#include "catalog/read_operations.h"
 #include "catalog/stage_operations.h"
 #include "common/fault_point.h"
 #include "common/random.h"
@@ -70,6 +71,28 @@ std::string format_content_range(const ByteRange& range, int64_t file_size) {
   return fmt::format("bytes {}-{}/{}", range.offset, get_end(range) - 1, file_size);
 }
 
+catalog::RequestedRange describe_range(const Call& call, const catalog::Entry& entry, const ByteRange& range) {
+  return {call.principal.subject, call.path, entry.file_id, range.offset, get_end(range)};
+}
+
+// Refuses a Range that would complete a cut response for another file.
+Status check_resume(const Call& call, const catalog::Entry& entry) {
+  if (!call.get_header("If-Range").empty() || !call.get_header_list("If-Match").empty()) return {};
+  // As requested, because the present file can be shorter.
+  const auto ranges = FTA_TRY(parse_byte_ranges(call.get_header("Range"), std::numeric_limits<int64_t>::max()));
+  if (!ranges || ranges->size() != 1 || ranges->front().offset == 0) return {};
+  FTA_TRY(call.gateway.get_catalog().call(catalog::CheckResumedRead{describe_range(call, entry, ranges->front())}));
+  return {};
+}
+
+void record_cut_read(Gateway& gateway, const catalog::RecordCutRead& operation) {
+  const auto record = [&catalog = gateway.get_catalog(), operation]() -> Status {
+    FTA_TRY(catalog.call(operation));
+    return {};
+  };
+  if (!record()) gateway.cleanups.add_task(record);
+}
+
 // The response begins with the first verified bytes, so that an earlier error still gets its own status.
 Status send_ranges(const Call& call, const catalog::Entry& entry, const std::vector<ByteRange>& ranges, int status) {
   http::Headers headers = make_entity_headers(entry);
@@ -90,11 +113,17 @@ Status send_ranges(const Call& call, const catalog::Entry& entry, const std::vec
     headers.set("Content-Range", format_content_range(ranges[0], entry.size));
   }
   http::Exchange& exchange = call.exchange;
-  FTA_TRY(read_ranges(call.gateway, entry, ranges, [&](size_t range_index, std::string_view data) -> Status {
+  int64_t sent_bytes = 0;
+  Status sent = read_ranges(call.gateway, entry, ranges, [&](size_t range_index, std::string_view data) -> Status {
     if (!exchange.has_begun_response()) FTA_TRY(exchange.begin_response(status, headers, content_length));
     const std::string part_head = std::exchange(part_heads[range_index], {});
+    sent_bytes += std::ssize(data);
     return exchange.write(std::array<std::string_view, 2>{part_head, data});
-  }));
+  });
+  if (!sent && sent_bytes > 0 && ranges.size() == 1) {
+    record_cut_read(call.gateway, {describe_range(call, entry, ranges[0]), ranges[0].offset + sent_bytes});
+  }
+  if (!sent) return sent;
   return closing_delimiter.empty() ? Status() : exchange.write(closing_delimiter);
 }
 
@@ -103,6 +132,7 @@ Status send_file(const Call& call, const catalog::Entry& entry) {
     return make_error(ErrorCode::is_a_directory, "{} is a directory; PROPFIND lists it", call.path);
   }
   if (FTA_TRY(check_preconditions(call, entry))) return call.exchange.send_response({304, make_entity_headers(entry)});
+  FTA_TRY(check_resume(call, entry));
   // A date in If-Range never matches: a file can be replaced within one second.
   const std::string_view if_range = call.get_header("If-Range");
   const bool is_range_current = if_range.empty() || if_range == http::format_etag(entry.file_id);
@@ -128,6 +158,8 @@ Status send_file(const Call& call, const catalog::Entry& entry) {
 
 Status read_ranges(Gateway& gateway, const catalog::Entry& entry, std::span<const ByteRange> ranges,
                    const RangeSink& sink) {
+  // Each run has a reader of its own, and no reader has a reference between two of them (P4).
+  const std::jthread hold = ranges.size() > 1 ? gateway.buffer.hold_file(entry) : std::jthread();
   std::unique_ptr<buffer::ReplicaReader> reader;
   std::string_view block;  // The bytes from `position` on that `reader` has returned.
   int64_t position = 0;

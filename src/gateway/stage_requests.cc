@@ -244,14 +244,21 @@ Status delete_stage_request(const Call& call, const std::string& request_id) {
 
 Status release_files(const Call& call, const std::string& request_id) {
   FTA_TRY(require_stage_scope(call));
-  const PathList list = FTA_TRY(read_path_list(call, auth::Permission::stage));
+  PathList list = FTA_TRY(read_path_list(call, auth::Permission::stage));
   const std::vector<std::string>& paths = list.paths;
   const catalog::RequestIdentity identity = FTA_TRY(call.get_identity());
-  std::atomic<int64_t> evicting_count = 0;
+  std::mutex mutex;
+  int64_t evicting_count = 0;
   FTA_TRY(process_in_parts(paths.size(), [&](size_t begin, size_t end) -> Status {
     const catalog::ReleaseFiles part{
         request_id, call.principal.subject, {paths.begin() + begin, paths.begin() + end}, identity};
-    evicting_count += FTA_TRY(call.gateway.get_catalog().call(part)).item_count;
+    const catalog::ReleaseFilesOutcome outcome = FTA_TRY(call.gateway.get_catalog().call(part));
+    const std::lock_guard lock(mutex);
+    evicting_count += outcome.item_count;
+    for (const size_t index : outcome.unknown_indexes) {
+      list.errors[list.text_indexes.at(begin + index)] = {
+          ErrorCode::not_found, part.paths.at(index) + " is not an existing file, or is not in the stage request"};
+    }
     return {};
   }));
   if (evicting_count > 0) FTA_TRY(wait_for_eviction(call, paths));

@@ -273,7 +273,9 @@ class Transfer {
     Status write_status;
     const Status status = read_stored_file(entry, [&](size_t, std::string_view data) -> Status {
       FTA_TRY(check_cancellation());
-      write_status = stream.write(data);
+      const bool is_answered = transferred_bytes_ + std::ssize(data) == entry.size && FTA_TRY(stream.poll_response());
+      write_status =
+          is_answered ? make_error(ErrorCode::unavailable, "the destination has answered") : stream.write(data);
       return write_status ? report_progress(data.size()) : write_status;
     });
     // A server that was only slow can still redirect or refuse, and then close the connection.
@@ -301,9 +303,18 @@ class Transfer {
         if (!expects_continue || stream->get_head().status != kExpectationFailed) return stream;
       }
     };
-    const int status = FTA_TRY(follow_redirects(request, send_request))->get_head().status;
+    const StreamPointer response = FTA_TRY(follow_redirects(request, send_request));
+    const int status = response->get_head().status;
     if (status != 200 && status != 201 && status != 204) return make_status_error("PUT", status);
     if (!is_sent) return PutAnswer::before_body;
+    // With a body, the checksums could describe that.
+    if (response->get_unread_bytes() == 0) {
+      http::Headers fields;
+      for (const auto& [name, value] : response->get_head().headers) {
+        if (!boost::istarts_with(name, "Content-")) fields.add(name, value);
+      }
+      FTA_TRY(verify_stored_file(entry, FTA_TRY(http::parse_integrity_claims(fields, MessageKind::response_to_head))));
+    }
     return status == 200 && is_redirected ? PutAnswer::ambiguous : PutAnswer::stored;
   }
 

@@ -148,13 +148,16 @@ class PooledStream final : public Stream {
 
   Result<bool> await_continue_for(double max_wait_s) override {
     if (!is_continue_pending_) return await_continue();
-    connection_->get_socket().set_timeout(max_wait_s);
-    const Status input = connection_->await_input();
-    connection_->get_socket().set_timeout(timeout_s_);
+    const Status input = await_input_for(max_wait_s);
     if (input) return await_continue();
     if (input.error().code == ErrorCode::timeout) return true;
     FTA_TRY(can_resend_ && input.error().code == ErrorCode::unavailable ? resend_request() : input);
     return await_continue_for(max_wait_s);
+  }
+
+  Result<bool> poll_response() override {
+    while (!has_head_ && await_input_for(0.001)) FTA_TRY(read_next_head());
+    return has_head_;
   }
 
   Status write(std::span<const std::string_view> parts) override {
@@ -190,6 +193,13 @@ class PooledStream final : public Stream {
   void set_io_timeout(double timeout_s) override { connection_->get_socket().set_timeout(timeout_s_ = timeout_s); }
 
  private:
+  Status await_input_for(double max_wait_s) {
+    connection_->get_socket().set_timeout(max_wait_s);
+    Status input = connection_->await_input();
+    connection_->get_socket().set_timeout(timeout_s_);
+    return input;
+  }
+
   Status begin_write() {
     can_resend_ = false;
     if (is_request_complete_) return make_error(ErrorCode::internal, "the request body has already ended");

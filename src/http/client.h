@@ -40,6 +40,9 @@ class Stream {
   virtual Result<bool> await_continue() = 0;
   // For a server that may ignore Expect: also returns true after `max_wait_s` of silence (RFC 9110, section 10.1.1).
   virtual Result<bool> await_continue_for(double max_wait_s) = 0;
+  // True if the head of the final response has arrived already. Waits for a millisecond at most, unless a head has
+  // begun.
+  virtual Result<bool> poll_response() = 0;
   // After a failed write, read_response can still return the refusal that caused it.
   virtual Status write(std::span<const std::string_view> parts) = 0;
   Status write(std::string_view data) { return write(std::span(&data, 1)); }

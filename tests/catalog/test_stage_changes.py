@@ -37,10 +37,12 @@ def test_each_change_is_returned_once(catalog):
 def test_new_members_removed_members_and_many_changes_need_a_reload(catalog):
     _, poll = stage_tape_files(catalog, "/a", "/b", "/c")
     for function, request in [("cancel_stage_files", {"paths": ["/a", "/b"]}),
-                              ("stage_files", catalog.build_stage("/absent")), ("delete_stage_request", {})]:
+                              ("stage_files", catalog.build_stage("/absent"))]:
         catalog.require(function, **request | poll | {"limit": 1})
         assert catalog.require("get_stage_changes", **poll | {"limit": 1}) == {"needs_reload": True}
         poll["version"] = catalog.require("get_stage_request", **poll)["version"]
+    catalog.require("delete_stage_request", **poll | {"limit": 1})
+    assert catalog.call("get_stage_changes", **poll)["error_code"] == "not_found"
 
 
 def test_each_poll_of_a_batch_is_authorized(catalog):

@@ -57,3 +57,15 @@ def test_key_covers_the_conditions(shared_cluster, directory, method, condition)
     assert shared_cluster.request(method, f"{directory}/source", headers=headers).ok
     response = shared_cluster.request(method, f"{directory}/source", headers=headers | condition)
     check_problem(response, 400, "Idempotency-Key")
+
+
+def test_stage_repeat_adds_its_spelling_and_lifetime(shared_cluster, directory):
+    shared_cluster.write_file(directory, b"content")
+    for path, lifetime in [(directory, "PT10M"), ("/" + directory, "PT10H")]:
+        request_id = get_json(shared_cluster.request(
+            "POST", "/api/v1/stage", json={"files": [{"path": path, "diskLifetime": lifetime}]},
+            headers={"Idempotency-Key": directory}), 201)["requestId"]
+        shared_cluster.wait_until_staged(request_id)
+    assert {file["path"] for file in shared_cluster.get_stage_status(request_id)["files"]} == {directory, path}
+    assert shared_cluster.query_catalog(
+        "SELECT pin_expires_at_s > 36000 FROM public.stage_files WHERE request_id = %s", request_id) == [(True,)]

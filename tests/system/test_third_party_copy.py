@@ -262,3 +262,24 @@ def test_pull_that_is_cancelled_before_its_commit_stores_nothing(site, peer, dir
     wait_until(lambda: any((line["method"], line.get("path")) == ("COPY", directory)
                            for line in site.read_access_log()))
     assert site.read_file(directory) == b"newer"
+
+
+def test_push_verifies_the_digest_in_the_response_to_put(site, peer, directory):
+    site.write_file(directory, b"content")
+    peer.responses = {("PUT", "/file"): (201, {"Digest": "adler32=00000001"}, b""), "/file": (200, {}, b"content")}
+    assert "adler32=00000001" in copy(site, directory, Destination=peer.url + "/file", **UNVERIFIED)
+
+
+def test_push_fails_if_success_comes_with_100_continue(make_cluster):
+    def serve_requests():
+        for response in (b"100 Continue\r\n\r\nHTTP/1.1 200 OK", b"403 Forbidden"):
+            connection = stack.enter_context(listener.accept()[0])
+            connection.recv(4096)
+            connection.sendall(b"HTTP/1.1 %s\r\nConnection: close\r\nContent-Length: 0\r\n\r\n" % response)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as stack:
+        host = f"127.0.0.1:{listener.getsockname()[1]}"
+        cluster = make_cluster().up(**DEFAULT_SETTINGS, catalog_members=1, third_party_copy_hosts=host)
+        cluster.write_file("/file", b"content")
+        threading.Thread(target=serve_requests, daemon=True).start()
+        assert "before it received" in copy(cluster, "/file", Destination=f"http://{host}/file", **UNVERIFIED)

@@ -70,6 +70,7 @@ DECLARE
   row_limit int := request->>'limit';
   task purge_queue;
   file_ids bigint[] := '{}';
+  delete_times_s float8[] := '{}';
   deleted_at_s float8;
   item_count int := 0;
 BEGIN
@@ -83,13 +84,15 @@ BEGIN
     IF task.directory_id IS NOT NULL THEN
       item_count := item_count + 1 + purge_directory(task, 4 * row_limit);
     ELSE
-      file_ids := file_ids || task.file_ids;
-      deleted_at_s := least(deleted_at_s, task.deleted_at_s);
       item_count := item_count + cardinality(task.file_ids);
+      task.file_ids := defer_disputed_files(task.file_ids, task.deleted_at_s);
+      file_ids := file_ids || task.file_ids;
+      delete_times_s := delete_times_s || array_fill(task.deleted_at_s, ARRAY[cardinality(task.file_ids)]);
+      deleted_at_s := least(deleted_at_s, task.deleted_at_s);
     END IF;
   END LOOP;
   IF file_ids <> '{}' THEN
-    PERFORM purge_files(confirm_deletes(defer_disputed_files(file_ids, deleted_at_s)), deleted_at_s);
+    PERFORM purge_files(confirm_deletes(file_ids), deleted_at_s, file_ids, delete_times_s);
   END IF;
   RETURN make_item_count(item_count);
 END $$;

@@ -1,7 +1,9 @@
 -- Destroys the files whose delete purge.sql has confirmed.
 
--- Precondition: file_ids is sorted, and none is disputed.
-CREATE FUNCTION purge_files(file_ids bigint[], deleted_at_s float8) RETURNS void LANGUAGE plpgsql AS $$
+-- Precondition: file_ids is sorted, and none is disputed. delete_times_s is parallel to queued_file_ids, which
+-- includes file_ids, and deleted_at_s is its minimum.
+CREATE FUNCTION purge_files(file_ids bigint[], deleted_at_s float8, queued_file_ids bigint[], delete_times_s float8[])
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   purged_ids bigint[];
   purged_sizes bigint[];
@@ -26,7 +28,7 @@ BEGIN
   INTO dead FROM removed;
   PERFORM record_dead_segments(dead.tape_ids, dead.detached_tape_ids, dead.positions, dead.sizes, deleted_at_s, true),
           record_purged_copies(file_ids[1], deleted_at_s, purged_ids, purged_sizes, dead.file_ids, dead.tape_ids,
-                               dead.positions);
+                               dead.positions, queued_file_ids, delete_times_s);
   DELETE FROM archive_jobs WHERE has_any_key(file_id, file_ids);
   PERFORM add_tombstones(file_ids);
 END $$;

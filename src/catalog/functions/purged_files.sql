@@ -1,5 +1,6 @@
 -- Keeps the names and the tape positions of purged files, for ListDeletedFiles in media_operations.h. The purge writes
 -- two rows of arrays for a whole batch, and the rare listing does the work of joining them. Nothing else reads them.
+-- The time of its statement identifies a delete, in the log and in each task of its purge.
 
 -- Precondition: entry_ids is sorted.
 CREATE FUNCTION record_purged_names(entry_ids bigint[], parent_ids bigint[], names text[]) RETURNS void
@@ -9,12 +10,15 @@ BEGIN
 END $$;
 
 CREATE FUNCTION record_purged_copies(batch bigint, deleted_at_s float8, file_ids bigint[], sizes bigint[],
-                                     segment_file_ids bigint[], tape_ids int[], positions bigint[]) RETURNS void
+                                     segment_file_ids bigint[], tape_ids int[], positions bigint[],
+                                     queued_file_ids bigint[], delete_times_s float8[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   IF file_ids IS NULL THEN RETURN; END IF;
-  INSERT INTO purged_copies
-  VALUES (DEFAULT, batch, deleted_at_s, get_time(), file_ids, sizes, segment_file_ids, tape_ids, positions);
+  INSERT INTO purged_copies (batch_id, deleted_at_s, purged_at_s, file_ids, sizes, segment_file_ids, tape_ids,
+                             positions, last_deleted_at_s, queued_file_ids, delete_times_s)
+  VALUES (batch, deleted_at_s, get_time(), file_ids, sizes, segment_file_ids, tape_ids, positions,
+          (SELECT max(time_s) FROM unnest(delete_times_s) time_s), queued_file_ids, delete_times_s);
 END $$;
 
 -- The path that the directory `id` had when `entry` of the log deleted it or one of its ancestors, or null.
@@ -55,12 +59,16 @@ BEGIN
     SELECT jsonb_build_object('file_id', file_id, 'path', path, 'size', size, 'copies', copies)
     FROM unnest(batch.file_ids, batch.sizes) file (file_id, size) JOIN paths USING (file_id)
          LEFT JOIN copies USING (file_id)
-    WHERE path IS NOT NULL ORDER BY path);
+    WHERE path IS NOT NULL
+          AND file_id NOT IN (SELECT id FROM unnest(batch.queued_file_ids, batch.delete_times_s) queued (id, time_s)
+                              WHERE time_s <> entry.deleted_at_s)
+    ORDER BY path);
 END $$;
 
 CREATE FUNCTION list_deleted_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   max_batch_count CONSTANT int := 10;
+  max_purge_duration_s CONSTANT float8 := 60;  -- A purge also takes the deletes that commit while it runs.
   id bigint := request->>'delete_id';
   after_number bigint := coalesce((request->>'after_batch_number')::bigint, 0);
   entry delete_log := (SELECT delete_log FROM delete_log WHERE has_key(log_id, id));
@@ -75,9 +83,13 @@ BEGIN
   RETURN (
     WITH batches AS MATERIALIZED (
       SELECT batch_number, describe_purged_files(purged_copies, entry) files FROM purged_copies
-      WHERE batch_number > after_number AND entry.deleted_at_s BETWEEN SYMMETRIC deleted_at_s AND purged_at_s
+      WHERE batch_number > after_number
+            AND entry.deleted_at_s BETWEEN deleted_at_s AND coalesce(
+              last_deleted_at_s, greatest(deleted_at_s, purged_at_s) + max_purge_duration_s)
       ORDER BY batch_number LIMIT max_batch_count)
     SELECT jsonb_build_object('files', ARRAY(SELECT unnest(files) FROM batches),
+                              'disputed_count', (SELECT sum(cardinality(file_ids)) FROM purge_queue
+                                                 WHERE deleted_at_s = entry.deleted_at_s),
                               'next_batch_number', CASE WHEN count(*) = max_batch_count THEN max(batch_number) END)
     FROM batches);
 END $$;

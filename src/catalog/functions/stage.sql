@@ -8,11 +8,16 @@ BEGIN
   RETURN ARRAY(SELECT md5(jsonb_array_elements_text(paths))::uuid);
 END $$;
 
--- Returns the reason why the user cannot use the stage request, or null.
-CREATE FUNCTION check_stage_request(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION get_requested_path(target jsonb) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN coalesce(nullif(target->>'requested_path', ''), target->>'path');
+
+-- Returns the reason why the user cannot use the stage request, or null. One that is partly removed would look
+-- complete, so it exists only for its removal.
+CREATE FUNCTION check_stage_request(request jsonb, is_removal boolean DEFAULT false) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
   id uuid := get_request_id(request);
-  owner text := (SELECT user_name FROM stage_requests WHERE request_id = id);
+  owner text := (SELECT user_name FROM stage_requests WHERE request_id = id AND (is_removal OR NOT is_ending));
 BEGIN
   RETURN CASE WHEN owner IS NULL
               THEN make_error('not_found', format('stage request %s does not exist', request->>'request_id'))
@@ -70,6 +75,28 @@ BEGIN
                  hashint4(tape_id)) chosen;
 END $$;
 
+-- Precondition: the files are locked. Gives the members that the request has already the spellings of `targets`, and
+-- their pin lifetimes if these are longer.
+CREATE FUNCTION merge_stage_targets(id uuid, targets jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE repeat record;
+BEGIN
+  FOR repeat IN
+    SELECT path_key, greatest((target->'pin_lifetime_s')::float8 - pin_lifetime_s, 0) extension_s,
+           (SELECT jsonb_agg(DISTINCT spelling)
+            FROM jsonb_array_elements_text(coalesce(other_spellings, '[]') || coalesce(target->'other_spellings', '[]')
+                                           || to_jsonb(get_requested_path(target))) spelling
+            WHERE spelling <> path) spellings
+    FROM jsonb_array_elements(targets) target,
+         LATERAL (SELECT * FROM stage_files
+                  WHERE request_id = id AND path_key = md5(target->>'path')::uuid LIMIT 1) file
+  LOOP
+    UPDATE stage_files SET other_spellings = repeat.spellings, pin_lifetime_s = pin_lifetime_s + repeat.extension_s,
+                           pin_expires_at_s = pin_expires_at_s + repeat.extension_s
+    WHERE request_id = id AND path_key = repeat.path_key;
+  END LOOP;
+  IF FOUND THEN INSERT INTO stage_changes VALUES (id, pg_current_xact_id()); END IF;  -- Polls reload the request.
+END $$;
+
 CREATE FUNCTION stage_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   id uuid := get_request_id(request);
@@ -89,6 +116,8 @@ BEGIN
   PERFORM lock_files(entry_ids);
   IF (request->'restarts_finished')::boolean THEN
     DELETE FROM stage_files WHERE request_id = id AND path_key = ANY (get_path_keys(paths)) AND file_id IS NULL;
+  ELSIF NOT is_new THEN
+    PERFORM merge_stage_targets(id, request->'files');
   END IF;
   WITH targets AS (
     SELECT target, entry_id, size,
@@ -102,7 +131,7 @@ BEGIN
   ), added AS (
     INSERT INTO stage_files (request_id, path_key, path, other_spellings, user_name, file_id, size, pin_lifetime_s,
                              state, finished_at_s, error)
-    SELECT id, md5(target->>'path')::uuid, coalesce(nullif(target->>'requested_path', ''), target->>'path'),
+    SELECT id, md5(target->>'path')::uuid, get_requested_path(target),
            nullif(target->'other_spellings', 'null'), account, CASE WHEN error IS NULL THEN entry_id END, size,
            (target->'pin_lifetime_s')::float8,
            CASE WHEN error IS NULL THEN 'submitted' ELSE 'failed' END, CASE WHEN error IS NOT NULL
@@ -149,7 +178,7 @@ END $$;
 
 CREATE FUNCTION delete_stage_request(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN coalesce(check_stage_request(request),
+  RETURN coalesce(check_stage_request(request, true),
                   make_item_count(remove_stage_files(get_request_id(request), (request->>'limit')::int)));
 END $$;
 
@@ -163,21 +192,36 @@ BEGIN
   DELETE FROM stage_files WHERE request_id = id AND path_key = ANY (path_keys);
   DELETE FROM stage_requests WHERE request_id = id AND cardinality(path_keys) < row_limit;
   IF FOUND THEN DELETE FROM stage_changes WHERE request_id = id; END IF;
+  UPDATE stage_requests SET is_ending = true WHERE request_id = id AND NOT is_ending;
   RETURN cardinality(path_keys);
+END $$;
+
+-- A path selects the member that was requested under it, or else the member whose file has been moved to it.
+CREATE FUNCTION release_request_files(id uuid, paths jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE members record;
+BEGIN
+  SELECT array_agg(path_key) FILTER (WHERE path_key IS NOT NULL) path_keys,
+         array_agg(number - 1) FILTER (WHERE path_key IS NULL) unknown_indexes INTO members
+  FROM unnest(get_path_keys(paths), resolve_paths(to_text_array(paths))) WITH ORDINALITY listed (key, entry_id, number)
+       LEFT JOIN LATERAL (SELECT path_key FROM stage_files WHERE request_id = id AND path_key = key
+                          UNION ALL
+                          SELECT path_key FROM stage_files WHERE file_id = entry_id AND (request_id = id) IS TRUE
+                          LIMIT 1) member ON true;
+  PERFORM finish_stage_files(id, members.path_keys);
+  RETURN make_item_count(0) || jsonb_build_object('unknown_indexes', members.unknown_indexes);
 END $$;
 
 CREATE FUNCTION release_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  refusal jsonb := check_stage_request(request);
+  entry_ids bigint[];
   file_ids bigint[];
   eviction_count bigint;
 BEGIN
-  IF refusal IS NULL THEN
-    PERFORM finish_stage_files(get_request_id(request), get_path_keys(request->'paths'));
-    RETURN make_item_count(0);
+  IF get_request_id(request) IS NOT NULL THEN
+    RETURN coalesce(check_stage_request(request), release_request_files(get_request_id(request), request->'paths'));
   END IF;
-  IF refusal->>'error_code' <> 'not_found' THEN RETURN refusal; END IF;
-  file_ids := lock_files(resolve_paths(to_text_array(request->'paths')));
+  entry_ids := resolve_paths(to_text_array(request->'paths'));
+  file_ids := lock_files(entry_ids);
   UPDATE stage_files SET file_id = NULL, pin_expires_at_s = NULL
   WHERE file_id = ANY (file_ids) AND state = 'completed'
         AND request->>'user' IN ('', (SELECT user_name FROM stage_requests WHERE request_id = stage_files.request_id));
@@ -187,5 +231,6 @@ BEGIN
                                                                               'repack_queued');
   GET DIAGNOSTICS eviction_count = ROW_COUNT;
   PERFORM finish_pins(file_ids);
-  RETURN make_item_count(eviction_count);
+  RETURN make_item_count(eviction_count) || jsonb_build_object('unknown_indexes', ARRAY(
+    SELECT number - 1 FROM unnest(entry_ids) WITH ORDINALITY listed (id, number) WHERE is_file_id(id) IS NOT TRUE));
 END $$;

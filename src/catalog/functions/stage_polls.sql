@@ -63,7 +63,8 @@ END $$;
 CREATE FUNCTION get_stage_changes_batch(requests jsonb) RETURNS json[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(
-    SELECT CASE WHEN (SELECT request->>'user' IN ('', user_name) FROM stage_requests WHERE request_id = id) IS NOT TRUE
+    SELECT CASE WHEN (SELECT request->>'user' IN ('', user_name) FROM stage_requests
+                      WHERE request_id = id AND NOT is_ending) IS NOT TRUE
                 THEN check_stage_request(request)::json
                 WHEN (SELECT true FROM select_stage_changes(id, version) LIMIT 1)
                 THEN describe_stage_changes(id, version, (request->'limit')::int) ELSE '{}' END

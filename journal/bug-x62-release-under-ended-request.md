@@ -1,0 +1,12 @@
+# X62: a release under an ended request drops other pins
+
+**Found by.** An independent black-box test of the clients, run by a model.
+
+**How it showed.** A job released a file under the id of its deleted or expired request. The user's other request lost its
+pin, and the file was evicted.
+
+**Cause.** An id without a row was taken for the placeholder that `gfal-evict` sends.
+
+**Fix.** Only a string that cannot be an id is a placeholder. An unknown id of 32 hexadecimal digits gets 404.
+
+**Test.** `test_release_under_an_ended_request_keeps_other_pins` in `tests/system/test_cli_outcomes.py`.

@@ -1,0 +1,37 @@
+-- See read_operations.h.
+
+CREATE FUNCTION get_cut_read_lifetime_s() RETURNS float8 LANGUAGE sql IMMUTABLE RETURN 3600;
+
+CREATE FUNCTION get_reader_key(arguments jsonb) RETURNS uuid LANGUAGE sql STABLE
+RETURN md5(concat(arguments->>'path', E'\n', arguments->>'user'))::uuid;
+
+CREATE FUNCTION record_cut_read(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  row_limit CONSTANT int := 100;
+  now_s float8 := get_service_time();
+  cutoff_s float8 := now_s - get_cut_read_lifetime_s();
+BEGIN
+  DELETE FROM cut_reads
+  WHERE ctid = ANY (ARRAY(SELECT ctid FROM cut_reads WHERE uptime_s < cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED));
+  INSERT INTO cut_reads
+  SELECT get_reader_key(request->'range'), file_id, start_offset, (request->>'cut_offset')::bigint, end_offset, now_s
+  FROM jsonb_to_record(request->'range') requested (file_id bigint, start_offset bigint, end_offset bigint);
+  RETURN '{}';
+END $$;
+
+CREATE FUNCTION check_resumed_read(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  max_unreceived_bytes CONSTANT bigint := 64 << 20;  -- What sockets and proxies can discard of the bytes sent.
+  key uuid := get_reader_key(request->'range');
+  resume_offset bigint := request#>>'{range,start_offset}';
+BEGIN
+  PERFORM FROM cut_reads
+  WHERE reader_key = key AND file_id <> (request#>>'{range,file_id}')::bigint
+        AND bypass_index(uptime_s) >= get_service_time() - get_cut_read_lifetime_s()
+        AND resume_offset > greatest(start_offset, cut_offset - max_unreceived_bytes) AND resume_offset <= cut_offset
+        AND (request#>>'{range,end_offset}')::bigint >= end_offset;
+  IF NOT FOUND THEN RETURN '{}'; END IF;
+  RETURN make_error('precondition_failed', format(
+    '%s was replaced since the interrupted read that this Range continues; read it from the start, or send If-Range',
+    request#>>'{range,path}'));
+END $$;

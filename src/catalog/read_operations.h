@@ -1,0 +1,35 @@
+// Some clients resume a truncated download without If-Range, at any gateway. These operations keep them from completing
+// it with the bytes of another file (P2).
+#pragma once
+
+#include <string>
+
+#include "catalog/operation.h"
+
+namespace fta::catalog {
+
+struct RequestedRange {
+  std::string user;
+  std::string path;
+  FileId file_id;
+  int64_t start_offset = 0;
+  int64_t end_offset = 0;  // Exclusive.
+  FTA_FIELDS(RequestedRange, user, path, file_id, start_offset, end_offset)
+};
+
+// The response for `range` ends early, at or before cut_offset. Call it before the connection is closed.
+struct RecordCutRead {
+  FTA_OPERATION(record_cut_read, batched, Empty)
+  RequestedRange range;
+  int64_t cut_offset = 0;
+  FTA_FIELDS(RecordCutRead, range, cut_offset)
+};
+
+// Fails with precondition_failed if `range` is the rest of a recent cut read of another file at the same path.
+struct CheckResumedRead {
+  FTA_OPERATION(check_resumed_read, batched, Empty)
+  RequestedRange range;
+  FTA_FIELDS(CheckResumedRead, range)
+};
+
+}  // namespace fta::catalog

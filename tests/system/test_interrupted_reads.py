@@ -1,0 +1,72 @@
+"""A response keeps its replica until its end (P4), and one that is cut is not completed from another file (P2)."""
+
+import concurrent.futures
+import contextlib
+import http.client
+import os
+
+import pytest
+import requests
+
+from harness import check_problem, run_client
+
+MIB = 1 << 20
+
+
+@contextlib.contextmanager
+def pause_read_before_last_block(cluster, read):
+    """Yields the future of `read`, which continues after the block."""
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        with cluster.arm_fault_point("read.before_confirm", "pause", "buffer") as point:
+            future = pool.submit(read)
+            point.wait_until_reached()
+            yield future
+
+
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+def test_unconditional_resume_of_a_replaced_file_is_refused(shared_cluster, directory, is_deleted_first):
+    def read_range(text, **options):
+        return cluster.get(directory, endpoint=1, headers={"Range": f"bytes={text}", **options.pop("headers", {})},
+                           **options)
+
+    cluster = shared_cluster
+    cluster.write_file(directory, bytes(4 * MIB))
+    with pause_read_before_last_block(cluster, lambda: cluster.get(directory).content) as read:
+        if is_deleted_first:
+            cluster.delete(directory)
+        etag = cluster.put(directory, b"n" * (4 * MIB)).headers["ETag"]
+    assert isinstance(read.exception(), requests.RequestException) or len(read.result()) < 4 * MIB
+    check_problem(read_range(f"{MIB}-"), 412, "replaced")
+    other_token = cluster.create_token("other", "storage.read:/")
+    for response in (read_range(f"{MIB}-{2 * MIB}"), read_range("0-"), read_range(f"{MIB}-", token=other_token),
+                     read_range(f"{MIB}-", headers={"If-Range": etag})):
+        assert response.status_code == 206
+
+
+@pytest.mark.parametrize("new_size", [MIB, 4 * MIB])
+@pytest.mark.parametrize("program", ["davix-get", "rclone"])
+def test_client_does_not_mix_two_versions(shared_cluster, directory, tmp_path, program, new_size):
+    old, new = os.urandom(4 * MIB), os.urandom(new_size)
+    shared_cluster.write_file(directory, old)
+    source = ["copyto", f":webdav:{directory}"] if program == "rclone" else [shared_cluster.endpoints[0] + directory]
+    with pause_read_before_last_block(shared_cluster, lambda: run_client(
+            shared_cluster, program, *source, tmp_path / "copy", check=False)) as download:
+        shared_cluster.write_file(directory, new)
+    is_whole_version = (tmp_path / "copy").exists() and (tmp_path / "copy").read_bytes() in (old, new)
+    assert is_whole_version or download.result().returncode != 0
+
+
+def test_proxied_ranges_keep_their_replica(cluster):
+    cluster.write_file("/file", bytes(64 * MIB))
+    cluster.wait_until_archived(["/file"])
+    (url,), = cluster.query_catalog("SELECT url FROM public.nodes WHERE role = 'buffer'"
+                                    " AND node_id NOT IN (SELECT node_id FROM public.replicas)")
+    ranges = ",".join(f"{index * MIB}-{index * MIB + 65535}" for _ in range(8) for index in range(64))
+    with contextlib.closing(http.client.HTTPConnection(url.removeprefix("http://"))) as connection:
+        connection.request("GET", "/file", headers={"Authorization": f"Bearer {cluster.admin_token}",
+                                                    "Range": f"bytes={ranges}"})
+        response = connection.getresponse()
+        cluster.release("none", ["/file"])  # Waits for the eviction.
+        expected_length = response.length
+        assert len(response.read()) == expected_length
+    cluster.wait_for_locality(["/file"], ["TAPE"])
