@@ -9,6 +9,7 @@
 #include "buffer/buffer_node.h"
 #include "common/fault_point.h"
 #include "common/process.h"
+#include "common/standard_streams.h"
 #include "disk/attachment.h"
 #include "gateway/gateway.h"
 #include "node/logging.h"
@@ -83,6 +84,7 @@ Status run_node(const std::string& config_file, const std::string& node_name) {
 }  // namespace fta
 
 int main(int argc, char** argv) try {
+  fta::reserve_standard_descriptors();
   CLI::App application("Runs one buffer, tape or scheduler node of an FTA cluster.", "ftad");
   std::string config_file;
   std::string node_name;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "cli/command_set.h"
+#include "common/standard_streams.h"
 #include "launcher/commands.h"
 
 namespace fta::cli {
@@ -31,13 +32,14 @@ int report_outcome(const Status& outcome) {
   const char* advice = error.code == ErrorCode::unauthenticated ? " (check BEARER_TOKEN)"
                        : error.code == ErrorCode::buffer_full   ? " (the buffer drains to tape; try again later)"
                                                                 : "";
-  fmt::print(stderr, "fta: {}{}\n", escape_lines_for_terminal(error.message), advice);
+  print_diagnostic(fmt::format("fta: {}{}\n", escape_lines_for_terminal(error.message), advice));
   return error.is_retryable() ? kRetryableExitStatus : EXIT_FAILURE;
 }
 
 }  // namespace
 
 int run_command_line(int argument_count, const char* const* arguments) {
+  reserve_standard_descriptors();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("fta"));
   CLI::App app("FTA, a disk-buffered tape archive", "fta");
   app.set_version_flag("--version", "fta " FTA_VERSION);
@@ -57,6 +59,9 @@ int run_command_line(int argument_count, const char* const* arguments) {
   }
   if (std::fflush(stdout) != 0)
     return report_outcome(mark_as_local<void>(make_system_error("write", "standard output")));
+  if (std::ferror(stdout) != 0) {
+    return report_outcome(make_error(ErrorCode::internal, "an earlier write to standard output failed"));
+  }
   return report_outcome(cluster_outcome ? commands.get_outcome() : mark_as_local(cluster_outcome));
 }
 

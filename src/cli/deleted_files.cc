@@ -20,7 +20,8 @@ struct FileRow {
   FTA_FIELDS(FileRow, size, tapes, path)
 };
 
-Status append_files(const Session& session, int64_t delete_id, std::vector<DeletedFile>& files) {
+// Returns DeletedFilePage::disputed_count.
+Result<int64_t> append_files(const Session& session, int64_t delete_id, std::vector<DeletedFile>& files) {
   catalog::DeletedFilePage page;
   do {
     const catalog::ListDeletedFiles request{delete_id, page.next_batch_number};
@@ -30,7 +31,7 @@ Status append_files(const Session& session, int64_t delete_id, std::vector<Delet
     }));
     std::ranges::move(page.files, std::back_inserter(files));
   } while (page.next_batch_number != 0);
-  return {};
+  return page.disputed_count;
 }
 
 Status print_files(const Session& session, const std::vector<DeletedFile>& files) {
@@ -47,7 +48,7 @@ Status print_files(const Session& session, const std::vector<DeletedFile>& files
 Status download_any_copy(const Session& session, const DeletedFile& file, const File& output) {
   if (file.size == 0) return {};
   const auto sink = [&](int64_t offset, std::string_view data) { return mark_as_local(output.write_at(offset, data)); };
-  // A damaged copy looks like a broken connection, so the attempts are limited.
+  // The next copy can be in a library that is up, so the attempts are limited.
   const client::CallOptions options{
       .on_attempt_error = [](const Error&, int attempt_index) { return attempt_index + 1 < kAttemptsPerCopy; }};
   Status status = make_error(ErrorCode::not_found, "no tape has a copy of it");
@@ -55,7 +56,7 @@ Status download_any_copy(const Session& session, const DeletedFile& file, const 
     const auto digest = session.client.get_file(
         {.path = format_copy_address(kDeletedCopyPrefix, {tape, position, file.file_id}), .sink = sink}, options);
     if (digest) return {};
-    status = tl::unexpected(digest.error());
+    if (!status.error().is_retryable()) status = tl::unexpected(digest.error());
   }
   return status;
 }
@@ -64,11 +65,19 @@ Status download_any_copy(const Session& session, const DeletedFile& file, const 
 
 Status recover_deleted_files(const Session& session, const DeletedFilesOptions& options) {
   std::vector<DeletedFile> files;
-  for (const int64_t delete_id : std::set(options.delete_ids.begin(), options.delete_ids.end()))
-    FTA_TRY(append_files(session, delete_id, files));
+  // From the newest, so that the last version of a path is extracted under its own name.
+  const std::set<int64_t, std::greater<>> delete_ids(options.delete_ids.begin(), options.delete_ids.end());
+  int64_t disputed_count = 0;
+  for (const int64_t delete_id : delete_ids) disputed_count += FTA_TRY(append_files(session, delete_id, files));
+  Status completeness;
+  if (disputed_count > 0) {
+    completeness =
+        make_error(ErrorCode::unavailable, "the list omits {}, whose purge waits for a dispute; see `fta status`",
+                   format_count(disputed_count, "file"));
+  }
   FTA_TRY(print_files(session, files));
-  if (options.output_directory.empty()) return {};
-  if (files.empty())
+  if (options.output_directory.empty()) return completeness;
+  if (files.empty() && completeness)
     return make_error(ErrorCode::not_found, "the deletes had no file, or are older than reclaim_deadline_s");
 
   std::fflush(stdout);
@@ -82,7 +91,8 @@ Status recover_deleted_files(const Session& session, const DeletedFilesOptions& 
     extracted ? progress.add_files() : progress.add_failure(file.path, extracted.error());
     progress.add_bytes(file.size);
   }
-  return progress.report_outcome();
+  FTA_TRY(progress.report_outcome());
+  return completeness;
 }
 
 }  // namespace fta::cli

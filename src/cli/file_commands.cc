@@ -23,7 +23,8 @@ void add_selection(CLI::App& command, PathSelection& selection) {
   command.add_option("PATH", selection.paths, "Files and directories in the archive")
       ->transform(make_path_normalizer());
   command.add_option("--from-file", selection.list_file, "A file with one path on each line; - is standard input")
-      ->type_name("LIST");
+      ->type_name("LIST")
+      ->check(reject_empty_value);
   command.parse_complete_callback([&command, &selection] {
     const CLI::Option* request = command.get_option_no_throw("--request");
     if (selection.paths.empty() && selection.list_file.empty() && (request == nullptr || request->empty())) {

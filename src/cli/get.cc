@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "cli/local_files.h"
+#include "cli/request_markers.h"
 #include "cli/stage.h"
 #include "cli/transfer.h"
 #include "cli/walk.h"
@@ -38,22 +39,17 @@ Result<bool> has_local_copy(client::Client& client, const fs::path& local_path, 
   return has_same_content(FTA_TRY(client.get_entry(remote.path)), *file);
 }
 
-// File ids name immutable content, so what an earlier command left under this name is a prefix of the same bytes.
-fs::path get_partial_path(const fs::path& local_path, const RemoteFile& remote) {
-  const uint32_t name_hash = compute_crc32c(local_path.filename().string());
-  return local_path.parent_path() / fmt::format(".fta-{:08x}-{}.partial", name_hash, remote.file_id);
-}
-
 Status download_file(client::Client& client, const RemoteFile& remote, const fs::path& local_path,
                      const client::CallOptions& options, const std::function<void(int64_t)>& set_offset) {
-  const fs::path partial_path = get_partial_path(local_path, remote);
+  // File ids name immutable content, so what an earlier command left under this name is a prefix of the same bytes.
+  const fs::path partial_path = get_partial_path(local_path, remote.file_id.value);
   const File file = FTA_TRY(open_partial_file(partial_path, local_path));
   int64_t written_bytes = FTA_TRY(mark_as_local(file.get_size()));
   // At least the last byte comes from the server, which confirms that the file still exists.
   client::Download download{.path = remote.path,
                             .offset = std::min(written_bytes, std::max<int64_t>(remote.size - 1, 0)),
                             .etag = http::format_etag(remote.file_id)};
-  download.adler32 = FTA_TRY(compute_file_adler32(file, download.offset));
+  download.adler32 = FTA_TRY(compute_file_checksums(file, download.offset)).adler32;
   download.sink = [&](int64_t offset, std::string_view data) {
     written_bytes = std::max(written_bytes, offset + std::ssize(data));
     set_offset(offset);
@@ -75,22 +71,25 @@ Status download_file(client::Client& client, const RemoteFile& remote, const fs:
 class TreeDownload {
  public:
   TreeDownload(const Session& session, const RemoteTree& tree, int job_count,
-               std::function<fs::path(const std::string&)> get_local_path, TransferBatch& batch)
+               std::function<fs::path(const std::string&)> get_local_path, fs::path marker_directory,
+               TransferBatch& batch)
       : session_(session),
         tree_(tree),
         job_count_(job_count),
         get_local_path_(std::move(get_local_path)),
+        marker_directory_(std::move(marker_directory)),
         batch_(batch) {}
 
   Status run_download() {
     std::vector<std::string> online_paths;
     FTA_TRY(run_in_parallel(tree_.files.size(), job_count_,
                             [&](size_t index) { return classify_file(tree_.files[index], online_paths); }));
+    FTA_TRY(end_abandoned_requests(session_.client, marker_directory_));
     do {
       std::vector<std::string> request_ids;
       Status status = run_round(std::exchange(online_paths, {}), request_ids);
       for (const std::string& request_id : request_ids) {
-        const Status deleted = session_.client.delete_stage_request(request_id);
+        const Status deleted = end_marked_request(session_.client, marker_directory_, request_id);
         if (!deleted)
           batch_.get_progress().print_notice(add_subject("stage request " + request_id, deleted.error()).message);
       }
@@ -101,24 +100,31 @@ class TreeDownload {
 
  private:
   Status classify_file(const RemoteFile& file, std::vector<std::string>& online_paths) {
-    using catalog::Locality;
     const Result<bool> is_present = has_local_copy(session_.client, get_local_path_(file.path), file);
     if (is_present != false) {
       return batch_.run_transfer(file.path, file.size, [&](const auto&) { return is_present.map(std::logical_not()); });
     }
-    const bool is_online =
-        file.locality == Locality::none || file.locality == Locality::disk || file.locality == Locality::disk_and_tape;
     const std::lock_guard lock(mutex_);
-    (is_online ? online_paths : offline_paths_).push_back(file.path);
+    (is_online(file.locality) ? online_paths : offline_paths_).push_back(file.path);
     return {};
   }
 
   Status run_round(const std::vector<std::string>& online_paths, std::vector<std::string>& request_ids) {
     const std::vector<std::string> staged_paths = std::exchange(offline_paths_, {});
-    FTA_TRY(submit_stage_requests(session_.client, staged_paths, kPinLifetimeS, request_ids));
-    if (!staged_paths.empty()) {
-      batch_.get_progress().print_notice(
-          fmt::format("recalling {} from tape", format_count(std::ssize(staged_paths), "file")));
+    std::vector<File> markers;
+    int64_t file_count = 0;
+    for (const auto part : client::split_paths(staged_paths)) {
+      auto request_id = session_.client.stage_files(part, kPinLifetimeS);
+      if (!request_id && request_id.error().code == ErrorCode::permission_denied) {
+        FTA_TRY(report_missing_scope(part));
+        continue;
+      }
+      request_ids.push_back(FTA_TRY(std::move(request_id)));
+      markers.push_back(FTA_TRY(create_request_marker(marker_directory_, request_ids.back())));
+      file_count += std::ssize(part);
+    }
+    if (file_count > 0) {
+      batch_.get_progress().print_notice(fmt::format("recalling {} from tape", format_count(file_count, "file")));
     }
     FTA_TRY(download_files(online_paths));
     return wait_for_recalls(session_, request_ids, batch_.get_progress(),
@@ -126,6 +132,15 @@ class TreeDownload {
                               FTA_TRY(download_files(paths));
                               return session_.client.release_files(request_id, paths);
                             });
+  }
+
+  Status report_missing_scope(std::span<const std::string> paths) {
+    for (const std::string& path : paths) {
+      FTA_TRY(batch_.run_transfer(path, 0, [](const auto&) -> Result<bool> {
+        return make_error(ErrorCode::permission_denied, "it is not on disk, and recalling it needs storage.stage");
+      }));
+    }
+    return {};
   }
 
   // Files that were evicted meanwhile are left for the next round.
@@ -149,6 +164,7 @@ class TreeDownload {
   const RemoteTree& tree_;
   const int job_count_;
   const std::function<fs::path(const std::string&)> get_local_path_;
+  const fs::path marker_directory_;
   TransferBatch& batch_;
   std::mutex mutex_;
   std::vector<std::string> offline_paths_;
@@ -181,8 +197,11 @@ Status get_files(const Session& session, const TransferOptions& options) {
     const Status status = create_local_directory(get_local_path(directory));
     if (!status) batch.get_progress().add_failure(directory, status.error());
   }
-  return batch.print_summary("Downloaded",
-                             TreeDownload(session, tree, options.job_count, get_local_path, batch).run_download());
+  for (const Error& error : tree.omissions) batch.get_progress().add_failure(root, error);
+  const fs::path marker_directory = "." / (root_entry.is_directory ? local_root : local_root.parent_path());
+  return batch.print_summary(
+      "Downloaded",
+      TreeDownload(session, tree, options.job_count, get_local_path, marker_directory, batch).run_download());
 }
 
 }  // namespace fta::cli

@@ -4,6 +4,7 @@
 #include "cli/admin_calls.h"
 #include "cli/deleted_files.h"
 #include "common/clock.h"
+#include "common/standard_streams.h"
 
 namespace fta::cli {
 namespace {
@@ -33,7 +34,7 @@ Status wait_for_migration(const Session& session, MigrationRow& migration) {
     if (get_monotonic_s() >= printed_at_s + kProgressIntervalS && format_migration(migration) != printed_text) {
       printed_at_s = get_monotonic_s();
       printed_text = format_migration(migration);
-      fmt::print(stderr, "{}\n", printed_text);
+      print_diagnostic(fmt::format("{}\n", printed_text));
     }
     return false;
   });

@@ -71,13 +71,14 @@ Status list_entries(const Session& session, const std::string& path, const ListO
     };
     return session.client.list_directory(directory, visit_entry, {}, is_names_only);
   };
+  std::vector<Error> omissions;
   if (root.is_directory) {
-    FTA_TRY(walk_directories(path, /*thread_count=*/1, list_directory));
+    FTA_TRY(walk_directories(path, /*thread_count=*/1, omissions, list_directory));
   } else {
     print_entry(path, root);
   }
   if (session.is_json) fmt::print("]\n");
-  return {};
+  return report_omissions(omissions);
 }
 
 Status show_entry(const Session& session, const std::string& path) {
@@ -113,11 +114,13 @@ Status show_entry(const Session& session, const std::string& path) {
 Status show_usage(const Session& session, const std::string& path, int max_depth) {
   const catalog::Entry entry = FTA_TRY(session.client.get_entry(path));
   std::map<std::string, Usage> totals{{path, {1, entry.size}}};
-  if (entry.is_directory) totals = FTA_TRY(measure_tree(session.client, path, max_depth));
+  std::vector<Error> omissions;
+  if (entry.is_directory) totals = FTA_TRY(measure_tree(session.client, path, max_depth, omissions));
   std::vector<UsageRow> rows;
   rows.reserve(totals.size());
   for (const auto& [directory, usage] : totals) rows.push_back({usage.size, usage.file_count, directory});
-  return session.print_rows<UsageRow>(rows);
+  FTA_TRY(session.print_rows<UsageRow>(rows));
+  return report_omissions(omissions);
 }
 
 Status move_entry(const Session& session, const std::string& source, const std::string& typed_destination,

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <iostream>
 #include <iterator>
 
 #include "cli/session.h"
 #include "cli/walk.h"
 #include "common/parallel.h"
 #include "common/path.h"
+#include "common/standard_streams.h"
 
 namespace fta::cli {
 namespace {
@@ -68,15 +70,20 @@ Result<std::vector<std::string>> parse_path_list(std::string_view text, std::str
 Result<std::vector<std::string>> read_path_list(client::Client& client, const std::string& list_file,
                                                 const BadLineHandler& on_bad_line) {
   if (list_file.empty()) return {};
-  // A stream, because the list can be a pipe.
-  std::ifstream stream(list_file == "-" ? "/dev/stdin" : list_file, std::ios::binary);
+  // A stream, because the list can be a pipe. Opening /dev/stdin would return to the start of a regular file.
+  const bool is_standard_input = list_file == "-" || list_file == "/dev/stdin";
+  std::ifstream file;
+  if (!is_standard_input) file.open(list_file, std::ios::binary);
+  std::istream& stream = is_standard_input ? std::cin : file;
   std::string text;
   for (std::array<char, 1 << 16> block; stream.read(block.data(), block.size()).gcount() > 0;) {
     text.append(block.data(), stream.gcount());
   }
-  if (!stream.eof()) return mark_as_local<std::vector<std::string>>(make_system_error("read", list_file));
+  if (!stream.eof() || std::ferror(stdin) != 0) {
+    return mark_as_local<std::vector<std::string>>(make_system_error("read", list_file));
+  }
   auto paths = FTA_TRY(parse_path_list(text, list_file, on_bad_line));
-  if (paths.empty()) fmt::print(stderr, "fta: the list {} contains no path\n", list_file);
+  if (paths.empty()) print_diagnostic(fmt::format("fta: the list {} contains no path\n", list_file));
   sort_and_deduplicate(paths);
   FTA_TRY(check_padded_paths(client, paths, list_file, on_bad_line));
   return paths;

@@ -7,6 +7,7 @@
 
 #include "cli/format.h"
 #include "common/clock.h"
+#include "common/standard_streams.h"
 
 namespace fta::cli {
 namespace {
@@ -39,7 +40,7 @@ Progress::Progress(int64_t total_file_count, int64_t total_bytes, const char* no
 void Progress::print_notice(const std::string& message) {
   const std::lock_guard lock(mutex_);
   if (message == std::exchange(last_notice_, message)) return;
-  fmt::print(stderr, "{}fta: {}\n", is_terminal_ ? kEraseLine : "", escape_for_terminal(message));
+  print_diagnostic(fmt::format("{}fta: {}\n", is_terminal_ ? kEraseLine : "", escape_for_terminal(message)));
 }
 
 void Progress::add_failure(std::string_view subject, const Error& error) {
@@ -69,7 +70,7 @@ void Progress::draw_bar() {
                         format_duration(get_elapsed_s() * (1 - fraction) / fraction));
   }
   const std::lock_guard lock(mutex_);
-  fmt::print(stderr, "{}{}", kEraseLine, line.substr(0, get_terminal_width() - 1));
+  print_diagnostic(fmt::format("{}{}", kEraseLine, line.substr(0, get_terminal_width() - 1)));
 }
 
 void Progress::erase_bar() {

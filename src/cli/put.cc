@@ -1,7 +1,6 @@
-#include <fcntl.h>
-
 #include <numeric>
 
+#include "cli/file_upload.h"
 #include "cli/path_list.h"
 #include "cli/transfer.h"
 #include "cli/walk.h"
@@ -12,9 +11,6 @@ namespace fta::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Up to this size a file is read twice, so that the server can refuse damaged content before it replaces anything.
-constexpr int64_t kMaxPredigestedBytes = 16 << 20;
 
 struct LocalFile {
   fs::path local_path;
@@ -58,13 +54,6 @@ Result<LocalTree> scan_local_tree(const fs::path& root, const std::string& path)
   return make_error(ErrorCode::invalid_argument, "{}", error.what());
 }
 
-Result<std::optional<catalog::Entry>> find_entry(client::Client& client, const std::string& path) {
-  auto entry = client.get_entry(path);
-  if (entry) return std::move(*entry);
-  if (entry.error().code == ErrorCode::not_found) return std::nullopt;
-  return tl::unexpected(entry.error());
-}
-
 Status make_directories(client::Client& client, const std::string& path) {
   Status status = client.make_directory(path);
   if (!status && status.error().code == ErrorCode::parent_missing) {
@@ -76,59 +65,44 @@ Status make_directories(client::Client& client, const std::string& path) {
   return make_error(ErrorCode::not_a_directory, "{} is a file", path);
 }
 
-Result<bool> is_stored(client::Client& client, const std::string& path, const File& file) {
+bool is_awaiting_tape(std::optional<catalog::Locality> locality) {
+  return locality == catalog::Locality::disk || locality == catalog::Locality::unavailable;
+}
+
+// Returns false if the file is still waiting. Another file can have taken its path, so this compares the id.
+Result<bool> report_archival(client::Client& client, const std::string& path, FileId file_id, Progress& progress) {
   const auto entry = FTA_TRY(find_entry(client, path));
-  if (!entry || entry->locality == catalog::Locality::lost) return false;
-  return has_same_content(*entry, file);
+  if (!entry || entry->file_id != file_id || entry->locality == catalog::Locality::lost) {
+    progress.add_failure(path,
+                         {ErrorCode::not_found, "it was deleted, moved, replaced or lost during the wait for tape"});
+    return true;
+  }
+  if (is_awaiting_tape(entry->locality)) return false;
+  progress.add_files();
+  return true;
 }
 
-// Returns false if `skips_identical` and the archive has the file.
-Result<bool> upload_file(client::Client& client, const LocalFile& local, bool may_replace, bool skips_identical,
-                         const client::CallOptions& options, const std::function<void(int64_t)>& set_offset) {
-  const File file = FTA_TRY(mark_as_local(File::open(local.local_path, O_RDONLY)));
-  if (skips_identical && FTA_TRY(is_stored(client, local.path, file))) return false;
-  std::error_code ignored;
-  const auto modified_at = fs::last_write_time(local.local_path, ignored);
-  client::Upload upload{.path = local.path, .size = local.size, .may_replace = may_replace};
-  if (local.size <= kMaxPredigestedBytes) upload.adler32 = FTA_TRY(compute_file_adler32(file, local.size));
-  upload.source = [&](int64_t offset, std::span<char> buffer) -> Status {
-    const bool is_short = FTA_TRY(mark_as_local(file.read_at(offset, buffer))) < buffer.size();
-    const bool is_last = offset + std::ssize(buffer) == local.size;
-    if (is_short ||
-        (is_last && (file.get_size() != local.size || fs::last_write_time(local.local_path, ignored) != modified_at))) {
-      return make_error(ErrorCode::invalid_argument, "{} changed during the upload; nothing was stored",
-                        file.get_path());
-    }
-    set_offset(offset);
-    return {};
-  };
-  const auto digest = client.put_file(upload, options);
-  if (digest) return true;
-  if (digest.error().code != ErrorCode::already_exists) return tl::unexpected(digest.error());
-  return make_error(ErrorCode::already_exists, "{} already exists{}; --force replaces it", local.path,
-                    skips_identical ? ", and differs, is lost or has no CRC32C to compare" : "");
-}
-
-Status wait_for_archive(const Session& session, const std::vector<LocalFile>& files) {
-  using catalog::Locality;
-  std::vector<std::string> waiting_paths;
-  waiting_paths.reserve(files.size());
-  for (const LocalFile& file : files) waiting_paths.push_back(file.path);
+// `file_ids` is parallel to `files`.
+Status wait_for_archive(const Session& session, const std::vector<LocalFile>& files,
+                        const std::vector<FileId>& file_ids) {
+  std::vector<size_t> waiting_indexes(files.size());
+  std::iota(waiting_indexes.begin(), waiting_indexes.end(), 0);
   Progress progress(files.size(), 0);
   FTA_TRY(session.wait_until("the tape copies; the upload itself is durable", [&]() -> Result<bool> {
-    const auto localities = FTA_TRY(session.client.get_localities(waiting_paths));
-    size_t index = 0;
-    for (std::string& path : std::exchange(waiting_paths, {})) {
-      const std::optional<Locality> locality = localities[index++];
-      if (locality == Locality::disk || locality == Locality::unavailable) {
-        waiting_paths.push_back(std::move(path));
-      } else if (!locality || locality == Locality::lost) {
-        progress.add_failure(path, {ErrorCode::not_found, "it was deleted, moved or lost before it reached tape"});
-      } else {
-        progress.add_files();
-      }
-    }
-    return waiting_paths.empty();
+    constexpr size_t kFinished = SIZE_MAX;
+    std::vector<std::string> paths;
+    paths.reserve(waiting_indexes.size());
+    for (const size_t index : waiting_indexes) paths.push_back(files[index].path);
+    const auto localities = FTA_TRY(session.client.get_localities(paths));
+    FTA_TRY(run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
+      if (is_awaiting_tape(localities[index])) return {};
+      size_t& file_index = waiting_indexes[index];
+      if (FTA_TRY(report_archival(session.client, paths[index], file_ids[file_index], progress)))
+        file_index = kFinished;
+      return {};
+    }));
+    std::erase(waiting_indexes, kFinished);
+    return waiting_indexes.empty();
   }));
   return progress.report_outcome();
 }
@@ -152,12 +126,16 @@ Status put_files(const Session& session, const TransferOptions& options) {
   int64_t total_bytes = 0;
   for (const LocalFile& file : tree.files) total_bytes += file.size;
   TransferBatch batch(session, tree.files.size(), total_bytes);
+  std::vector<FileId> file_ids(tree.files.size());
   const Status outcome = run_in_parallel(tree.files.size(), options.job_count, [&](size_t index) {
     const LocalFile& file = tree.files[index];
     const client::CallOptions call_options = session.make_transfer_options(batch.get_progress(), file.size);
     return batch.run_transfer(file.path, file.size, [&](const auto& set_offset) -> Result<bool> {
       FTA_TRY(file.scan_status);
-      return upload_file(session.client, file, options.may_replace, skips_identical, call_options, set_offset);
+      const FileUpload upload{file.local_path, file.path, options.may_replace, skips_identical};
+      const UploadResult result = FTA_TRY(upload_file(session.client, upload, call_options, set_offset));
+      file_ids[index] = result.file_id;
+      return result.is_transferred;
     });
   });
   const auto make_empty_directory = [&](size_t index) -> Status {
@@ -169,7 +147,7 @@ Status put_files(const Session& session, const TransferOptions& options) {
   FTA_TRY(batch.print_summary("Uploaded", outcome.and_then([&] {
     return run_in_parallel(tree.empty_directories.size(), kMetadataThreadCount, make_empty_directory);
   })));
-  return options.waits_for_archive ? wait_for_archive(session, tree.files) : Status();
+  return options.waits_for_archive ? wait_for_archive(session, tree.files, file_ids) : Status();
 }
 
 }  // namespace fta::cli

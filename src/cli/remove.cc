@@ -7,6 +7,7 @@
 #include "cli/names.h"
 #include "cli/walk.h"
 #include "common/parallel.h"
+#include "common/standard_streams.h"
 
 namespace fta::cli {
 namespace {
@@ -50,7 +51,8 @@ Result<int64_t> visit_entries(const Session& session, const std::vector<std::str
 
 // A list with a second column, or in another Unicode form, differs from a repeated one only by this count.
 void print_ignored_count(int64_t ignored_count) {
-  if (ignored_count > 0) fmt::print(stderr, "fta: ignored {}\n", format_count(ignored_count, "missing path"));
+  if (ignored_count > 0)
+    print_diagnostic(fmt::format("fta: ignored {}\n", format_count(ignored_count, "missing path")));
 }
 
 // Returns the totals of the paths that can be deleted, and sets `outcome` to the failure of the others.
@@ -61,8 +63,10 @@ Result<Usage> measure_paths(const Session& session, const std::vector<std::strin
   Progress progress(std::ssize(paths), 0);
   const int64_t ignored_count = FTA_TRY(visit_entries(
       session, paths, options, progress, [&](const std::string& path, const catalog::Entry& entry) -> Status {
+        std::vector<Error> omissions;
         const Usage usage =
-            entry.is_directory ? FTA_TRY(measure_tree(session.client, path, 0))[path] : Usage{1, entry.size};
+            entry.is_directory ? FTA_TRY(measure_tree(session.client, path, 0, omissions))[path] : Usage{1, entry.size};
+        for (const Error& error : omissions) progress.add_failure(path, error);
         file_count += usage.file_count;
         size += usage.size;
         progress.add_files();
@@ -87,7 +91,7 @@ Status preview_removal(const Session& session, const std::vector<std::string>& p
                           "Would delete " + description);
     return outcome;
   }
-  fmt::print(stderr, "Delete {}? This cannot be undone. [y/N] ", description);
+  print_diagnostic(fmt::format("Delete {}? This cannot be undone. [y/N] ", description));
   std::string answer;
   std::getline(std::cin, answer);
   if (answer == "y" || answer == "Y" || answer == "yes") return {};

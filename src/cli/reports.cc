@@ -1,6 +1,7 @@
 #include "cli/reports.h"
 
 #include "catalog/node_operations.h"
+#include "common/standard_streams.h"
 
 namespace fta::cli {
 namespace {
@@ -85,7 +86,7 @@ Status run_audit(const Session& session, bool is_deep) {
                         fmt::format("{}Checked {}: {}", format_table(to_json(outcome.violations).as_array()),
                                     format_count(outcome.checked_count, "item"), violations));
   for (const std::string& error : outcome.errors)
-    fmt::print(stderr, "fta: not audited: {}\n", escape_for_terminal(error));
+    print_diagnostic(fmt::format("fta: not audited: {}\n", escape_for_terminal(error)));
   if (!outcome.violations.empty()) return make_error(ErrorCode::internal, "the audit found {}", violations);
   if (!outcome.is_complete) return make_error(ErrorCode::unavailable, "the audit is incomplete");
   return {};

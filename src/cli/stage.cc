@@ -11,9 +11,14 @@ namespace {
 
 using catalog::StageState;
 
+struct FileSelection {
+  std::vector<std::string> paths;                  // Sorted.
+  std::unordered_set<std::string> expanded_paths;  // Those that were found in a directory.
+};
+
 // Directories among the arguments are expanded. Listed paths are not looked up, because a list can have millions.
 // Reports each bad line and each argument that cannot be listed, and sets `outcome` to their failure.
-Result<std::vector<std::string>> select_files(client::Client& client, const PathSelection& selection, Status& outcome) {
+Result<FileSelection> select_files(client::Client& client, const PathSelection& selection, Status& outcome) {
   std::mutex mutex;
   std::vector<Error> line_errors;
   const auto record_bad_line = [&](const Error& error) -> Status {
@@ -24,6 +29,7 @@ Result<std::vector<std::string>> select_files(client::Client& client, const Path
   std::vector<std::string> paths = FTA_TRY(read_path_list(client, selection.list_file, record_bad_line));
   Progress progress(std::ssize(paths) + std::ssize(line_errors) + std::ssize(selection.paths), 0, "path");
   for (const Error& error : line_errors) progress.add_failure(selection.list_file, error);
+  std::unordered_set<std::string> expanded_paths;
   for (const std::string& root : selection.paths) {
     auto tree =
         client.get_entry(root).and_then([&](const catalog::Entry& entry) { return list_tree(client, root, entry); });
@@ -34,17 +40,21 @@ Result<std::vector<std::string>> select_files(client::Client& client, const Path
       continue;
     }
     progress.add_files();
+    for (const Error& error : tree->omissions) progress.add_failure(root, error);
     for (RemoteFile& file : tree->files) {
+      if (file.path != root) expanded_paths.insert(file.path);
       if (file.size > 0) paths.push_back(std::move(file.path));
     }
   }
   outcome = progress.report_outcome();
   sort_and_deduplicate(paths);
-  return paths;
+  return FileSelection{std::move(paths), std::move(expanded_paths)};
 }
 
-// The Tape REST API gives only a message, so the locality tells whether another attempt can succeed.
-Status report_failures(client::Client& client, const std::vector<catalog::StageFile>& files, Progress& progress) {
+// The Tape REST API gives only a message, so the locality tells whether another attempt can succeed. An empty file
+// is always readable, and is appended to `online_paths`.
+Status report_failures(client::Client& client, const std::vector<catalog::StageFile>& files, Progress& progress,
+                       std::vector<std::string>& online_paths) {
   std::vector<std::string> paths;
   paths.reserve(files.size());
   for (const catalog::StageFile& file : files) paths.push_back(file.path);
@@ -54,9 +64,10 @@ Status report_failures(client::Client& client, const std::vector<catalog::StageF
     if (files[index].state == StageState::cancelled) {
       progress.add_failure(paths[index], {ErrorCode::cancelled, "the stage request was cancelled"});
     } else if (locality == catalog::Locality::none) {
-      progress.add_files();  // An empty file is always readable.
+      online_paths.push_back(paths[index]);
     } else {
-      const bool is_retryable = locality && locality != catalog::Locality::lost;
+      const bool is_out_of_scope = files[index].error.find("storage.stage") != std::string::npos;
+      const bool is_retryable = locality && locality != catalog::Locality::lost && !is_out_of_scope;
       progress.add_failure(paths[index],
                            {is_retryable ? ErrorCode::unavailable : ErrorCode::not_found, files[index].error});
     }
@@ -64,13 +75,23 @@ Status report_failures(client::Client& client, const std::vector<catalog::StageF
   return {};
 }
 
+// A pin can expire or be released while the command waits for other files.
+Status report_evicted_files(client::Client& client, const std::vector<std::string>& paths, Progress& progress) {
+  const auto localities = FTA_TRY(client.get_localities(paths));
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (localities[index] && is_online(*localities[index])) continue;
+    progress.add_failure(
+        paths[index], {ErrorCode::not_found,
+                       "it was staged, but is no longer on disk under this path; its pin may have ended (--lifetime)"});
+  }
+  return {};
+}
+
 }  // namespace
 
-Status submit_stage_requests(client::Client& client, const std::vector<std::string>& paths,
-                             std::optional<double> pin_lifetime_s, std::vector<std::string>& request_ids) {
-  for (const auto part : client::split_paths(paths))
-    request_ids.push_back(FTA_TRY(client.stage_files(part, pin_lifetime_s)));
-  return {};
+bool is_online(catalog::Locality locality) {
+  using catalog::Locality;
+  return locality == Locality::none || locality == Locality::disk || locality == Locality::disk_and_tape;
 }
 
 Status wait_for_recalls(const Session& session, const std::vector<std::string>& request_ids, Progress& progress,
@@ -91,7 +112,7 @@ Status wait_for_recalls(const Session& session, const std::vector<std::string>& 
         if (file.state == StageState::submitted || !finished_paths.insert(file.path).second) continue;
         file.state == StageState::completed ? online_paths.push_back(file.path) : failed_files.push_back(file);
       }
-      FTA_TRY(report_failures(session.client, failed_files, progress));
+      FTA_TRY(report_failures(session.client, failed_files, progress, online_paths));
       if (!online_paths.empty()) FTA_TRY(on_online(request_id, online_paths));
       request = finished_paths.size() >= files.size() ? finished_paths_by_request.erase(request) : std::next(request);
     }
@@ -105,7 +126,7 @@ Status stage_files(const Session& session, const StageOptions& options) {
   int64_t file_count = 0;
   Status outcome;  // Of the paths that are in no request.
   if (options.request_id.empty()) {
-    const auto paths = FTA_TRY(select_files(session.client, options, outcome));
+    const auto paths = FTA_TRY(select_files(session.client, options, outcome)).paths;
     for (const auto part : client::split_paths(paths)) {
       auto request_id = session.client.stage_files(part, options.pin_lifetime_s);
       if (!request_id && request_id.error().code == ErrorCode::permission_denied) {  // For each path of this part.
@@ -127,10 +148,13 @@ Status stage_files(const Session& session, const StageOptions& options) {
   std::fflush(stdout);
   if (options.returns_at_once || file_count == 0) return outcome;
   Progress progress(file_count, 0);
+  std::vector<std::string> staged_paths;
   FTA_TRY(wait_for_recalls(session, request_ids, progress, [&](const std::string&, const auto& paths) -> Status {
     progress.add_files(std::ssize(paths));
+    staged_paths.insert(staged_paths.end(), paths.begin(), paths.end());
     return {};
   }));
+  FTA_TRY(report_evicted_files(session.client, staged_paths, progress));
   FTA_TRY(progress.report_outcome());
   if (!session.is_json)
     fmt::print("{} online and pinned until `fta release` or the end of the pin lifetime\n",
@@ -142,11 +166,16 @@ Status release_files(const Session& session, const StageOptions& options) {
   if (options.paths.empty() && options.list_file.empty())
     return session.client.delete_stage_request(options.request_id);
   Status outcome;
-  const auto paths = FTA_TRY(select_files(session.client, options, outcome));
+  const auto [paths, expanded_paths] = FTA_TRY(select_files(session.client, options, outcome));
   if (paths.empty()) FTA_TRY(outcome);
   const ReleaseOutcome release = FTA_TRY(session.client.try_release_files(options.request_id, paths));
   Progress progress(std::ssize(paths), 0);
-  for (const PathFailure& failure : release.failed) progress.add_failure(failure.path, {failure.code, failure.error});
+  for (const PathFailure& failure : release.failed) {
+    // A request need not have every file of a directory.
+    if (failure.code == ErrorCode::not_found && !options.request_id.empty() && expanded_paths.contains(failure.path))
+      continue;
+    progress.add_failure(failure.path, {failure.code, failure.error});
+  }
   if (Status status = progress.report_outcome(); !status) outcome = status;
   const int64_t file_count = std::ssize(paths) - std::ssize(release.failed);
   session.print_outcome(json::object{{"file_count", file_count}}, "Released " + format_count(file_count, "file"));

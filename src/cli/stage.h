@@ -15,9 +15,7 @@ struct StageOptions : PathSelection {
 Status stage_files(const Session& session, const StageOptions& options);
 Status release_files(const Session& session, const StageOptions& options);
 
-// Submits one request, or several if `paths` exceeds the server's limit, and appends their ids.
-Status submit_stage_requests(client::Client& client, const std::vector<std::string>& paths,
-                             std::optional<double> pin_lifetime_s, std::vector<std::string>& request_ids);
+bool is_online(catalog::Locality locality);
 
 using OnlineHandler = std::function<Status(const std::string& request_id, const std::vector<std::string>& paths)>;
 

@@ -35,7 +35,13 @@ Status extract_file(const tape::CartridgeReader& reader, const FileRow& row, con
 }  // namespace
 
 Status dump_tape(const DumpOptions& options, bool is_json) {
-  const auto reader = FTA_TRY(tape::CartridgeReader::open(options.tape_file));
+  std::optional<Error> label_error;
+  auto opened = tape::CartridgeReader::open(options.tape_file);
+  if (!opened && opened.error().code == ErrorCode::corrupt) {
+    label_error = opened.error();
+    opened = tape::CartridgeReader::open_without_label(options.tape_file);
+  }
+  const auto reader = FTA_TRY(std::move(opened));
   std::vector<FileRow> rows;
   int64_t total_bytes = 0;
   Status listed = reader.list_files([&](int64_t position, const tape::FileHeader& header) -> Status {
@@ -46,6 +52,10 @@ Status dump_tape(const DumpOptions& options, bool is_json) {
     total_bytes += header.size;
     return {};
   });
+  if (label_error) {
+    if (rows.empty()) return tl::unexpected(*label_error);
+    listed = make_error(ErrorCode::corrupt, "{}{}", label_error->message, listed ? "" : "; " + listed.error().message);
+  }
   const tape::Label& label = reader.get_label();
   const json::value listing = json::object{{"cluster_id", label.cluster_id},
                                            {"tape_id", label.tape_id.value},

@@ -1,34 +1,29 @@
 #include "cli/transfer.h"
 
 namespace fta::cli {
-namespace {
 
-Status visit_blocks(const File& file, int64_t size, const std::function<void(std::string_view)>& visit_block) {
-  std::string block(std::min<int64_t>(size, 512 << 10), '\0');
-  for (int64_t offset = 0; offset < size; offset += block.size()) {
-    block.resize(std::min<int64_t>(block.size(), size - offset));
-    visit_block({block.data(), FTA_TRY(mark_as_local(file.read_at(offset, block)))});
-  }
-  return {};
+Result<std::optional<catalog::Entry>> find_entry(client::Client& client, const std::string& path) {
+  auto entry = client.get_entry(path);
+  if (entry) return std::move(*entry);
+  if (entry.error().code == ErrorCode::not_found) return std::nullopt;
+  return tl::unexpected(entry.error());
 }
 
-}  // namespace
-
-Result<uint32_t> compute_file_adler32(const File& file, int64_t size) {
-  uint32_t adler32 = kInitialAdler32;
-  FTA_TRY(visit_blocks(file, size, [&](std::string_view block) { adler32 = compute_adler32(block, adler32); }));
-  return adler32;
+Result<FileChecksums> compute_file_checksums(const File& file, int64_t size) {
+  FileChecksums checksums;
+  std::string buffer(std::min<int64_t>(size, 512 << 10), '\0');
+  for (int64_t offset = 0; offset < size; offset += buffer.size()) {
+    buffer.resize(std::min<int64_t>(buffer.size(), size - offset));
+    const std::string_view block(buffer.data(), FTA_TRY(mark_as_local(file.read_at(offset, buffer))));
+    checksums = {compute_adler32(block, checksums.adler32), compute_crc32c(block, checksums.crc32c)};
+  }
+  return checksums;
 }
 
 Result<bool> has_same_content(const catalog::Entry& entry, const File& file) {
   if (!entry.crc32c || file.get_size() != entry.size) return false;
-  uint32_t adler32 = kInitialAdler32;
-  uint32_t crc32c = 0;
-  FTA_TRY(visit_blocks(file, entry.size, [&](std::string_view block) {
-    adler32 = compute_adler32(block, adler32);
-    crc32c = compute_crc32c(block, crc32c);
-  }));
-  return adler32 == entry.adler32 && crc32c == entry.crc32c;
+  const FileChecksums checksums = FTA_TRY(compute_file_checksums(file, entry.size));
+  return checksums.adler32 == entry.adler32 && checksums.crc32c == entry.crc32c;
 }
 
 Status TransferBatch::run_transfer(const std::string& path, int64_t size, const Transfer& transfer) {

@@ -21,8 +21,16 @@ struct TransferOptions {
 Status put_files(const Session& session, const TransferOptions& options);
 Status get_files(const Session& session, const TransferOptions& options);
 
+// Empty if `path` does not exist.
+Result<std::optional<catalog::Entry>> find_entry(client::Client& client, const std::string& path);
+
+struct FileChecksums {
+  uint32_t adler32 = kInitialAdler32;
+  uint32_t crc32c = 0;
+};
+
 // Covers the first `size` bytes.
-Result<uint32_t> compute_file_adler32(const File& file, int64_t size);
+Result<FileChecksums> compute_file_checksums(const File& file, int64_t size);
 
 // `entry` comes from Client::get_entry. Small edits often preserve the Adler-32 ("131" and "212"), so this compares the
 // CRC32C too, and is false for an imported file, which has none.

@@ -227,7 +227,8 @@ Result<ReleaseOutcome> Client::try_release_files(const std::string& request_id, 
 
 Status Client::release_files(const std::string& request_id, std::span<const std::string> paths,
                              const CallOptions& options) {
-  const ReleaseOutcome outcome = FTA_TRY(try_release_files(request_id, paths, options));
+  ReleaseOutcome outcome = FTA_TRY(try_release_files(request_id, paths, options));
+  std::erase_if(outcome.failed, [](const PathFailure& failure) { return failure.code == ErrorCode::not_found; });
   if (outcome.failed.empty()) return {};
   return make_error(outcome.failed.front().code, "{}", outcome.failed.front().error);
 }

@@ -71,6 +71,7 @@ struct Download {
 struct FileDigest {
   int64_t size = 0;
   uint32_t adler32 = 0;
+  FileId file_id;  // Set by put_file.
 };
 
 class Transport;
@@ -111,7 +112,7 @@ class Client {
   // With an empty `request_id`, drops all the caller's pins on the files and evicts them where P4 allows.
   Result<ReleaseOutcome> try_release_files(const std::string& request_id, std::span<const std::string> paths,
                                            const CallOptions& options = {});
-  // The same, but returns the first path's failure as an error.
+  // The same, but returns the first failure of an existing path as an error.
   Status release_files(const std::string& request_id, std::span<const std::string> paths,
                        const CallOptions& options = {});
   // In the order of `paths`; empty for a path that is not a file.

@@ -1,4 +1,6 @@
 // Client::put_file and Client::get_file.
+#include <boost/algorithm/string.hpp>
+
 #include "client/client.h"
 #include "client/transport.h"
 
@@ -28,8 +30,13 @@ Result<uint32_t> get_adler32(const http::Response& response) {
   return make_error(ErrorCode::internal, "expected an adler32 Digest header from the server, got \"{}\"", digest);
 }
 
-// Sets `adler32` once the source has been read to its end.
-Status send_content(http::Stream& stream, const Upload& upload, Attempt& attempt, uint32_t& adler32) {
+// What the attempts of one upload have sent.
+struct UploadState {
+  uint32_t adler32 = kInitialAdler32;  // Set once the source has been read to its end.
+  int64_t max_sent_bytes = 0;
+};
+
+Status send_content(http::Stream& stream, const Upload& upload, Attempt& attempt, UploadState& state) {
   Block block(std::min(upload.size, kBlockBytes));
   uint32_t running_adler32 = kInitialAdler32;
   for (int64_t offset = 0; offset < upload.size;) {
@@ -43,17 +50,19 @@ Status send_content(http::Stream& stream, const Upload& upload, Attempt& attempt
     if (!upload.adler32) running_adler32 = compute_adler32(data, running_adler32);
     FTA_TRY(stream.write(data));
     offset += data.size();
+    attempt.has_progressed = offset > state.max_sent_bytes;
+    state.max_sent_bytes = std::max(state.max_sent_bytes, offset);
   }
-  adler32 = upload.adler32.value_or(running_adler32);
+  state.adler32 = upload.adler32.value_or(running_adler32);
   return stream.finish_request();
 }
 
 Result<http::Response> exchange_upload(const http::Client& client, const Upload& upload, Attempt& attempt,
-                                       uint32_t& adler32) {
+                                       UploadState& state) {
   // One block costs less to send and have refused than the round trip for 100 Continue.
   const auto stream = FTA_TRY(client.open_upload(attempt.request, upload.size, upload.size > kBlockBytes));
   Status sent;
-  if (FTA_TRY(stream->await_continue())) sent = send_content(*stream, upload, attempt, adler32);
+  if (FTA_TRY(stream->await_continue())) sent = send_content(*stream, upload, attempt, state);
   if (!sent && (attempt.is_final || sent.error().code == ErrorCode::timeout)) return tl::unexpected(sent.error());
   return stream->read_response(kMaxProblemBytes);
 }
@@ -71,6 +80,7 @@ struct DownloadState {
 
 Result<std::unique_ptr<http::Stream>> open_content(const http::Client& client, Attempt& attempt, DownloadState& state) {
   if (state.received.size > 0) attempt.request.headers.set("Range", fmt::format("bytes={}-", state.received.size));
+  if (state.received.size > 0 && !state.etag.empty()) attempt.request.headers.set("If-Range", state.etag);
   // The node that the previous attempt was redirected to may be the one that failed.
   if (attempt.index % 2 == 1) attempt.request.headers.set("Prefer", "no-redirect");
   while (true) {
@@ -120,23 +130,24 @@ Result<FileDigest> Client::put_file(const Upload& upload, const CallOptions& opt
   http::ClientRequest request{.method = "PUT", .url = http::encode_path(upload.path)};
   if (!upload.may_replace) request.headers.set("If-None-Match", "*");
   if (upload.adler32) request.headers.set("Digest", http::format_digest(*upload.adler32));
-  uint32_t sent_adler32 = kInitialAdler32;  // Outlives its attempt: a repeat can be answered before its body is sent.
+  UploadState state;
   http::Response response;
   FTA_TRY(transport_->retry_request(request, CallKind::long_mutation, options, [&](Attempt& attempt) -> Status {
     if (attempt.has_other_endpoint) attempt.request.headers.set("Prefer", "fast-gateway");
     do {
-      response = FTA_TRY(exchange_upload(transport_->get_http_client(), upload, attempt, sent_adler32));
+      response = FTA_TRY(exchange_upload(transport_->get_http_client(), upload, attempt, state));
     } while (attempt.follow_redirect(response));
     if (response.status == 412) return make_error(ErrorCode::already_exists, "{} already exists", upload.path);
     if (!response.is_success()) return tl::unexpected(http::parse_problem_response(response));
     return {};
   }));
   const uint32_t stored_adler32 = FTA_TRY(get_adler32(response));
-  if (stored_adler32 != sent_adler32) {
+  if (stored_adler32 != state.adler32) {
     return make_error(ErrorCode::digest_mismatch, "{} was stored with Adler-32 {:08x}, but {:08x} was sent; replace it",
-                      upload.path, stored_adler32, sent_adler32);
+                      upload.path, stored_adler32, state.adler32);
   }
-  return FileDigest{upload.size, stored_adler32};
+  const std::string etag = boost::trim_copy_if(std::string(response.headers.get("ETag")), boost::is_any_of("\""));
+  return FileDigest{upload.size, stored_adler32, parse_json<FileId>(etag).value_or(FileId())};
 }
 
 Result<FileDigest> Client::get_file(const Download& download, const CallOptions& options) {

@@ -69,7 +69,8 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
     if (options.shares_endpoint) shared_endpoint_index_ = endpoint_index;
     Attempt attempt{.request = request, .index = index};
     attempt.has_other_endpoint = index + 1 < immediate_count;
-    attempt.request.url.insert(0, options_.endpoints[endpoint_index]);
+    attempt.endpoint = options_.endpoints[endpoint_index];
+    attempt.request.url.insert(0, attempt.endpoint);
     if (timeout_s > 0 && (kind == CallKind::quick || kind == CallKind::mutation)) {
       attempt.request.io_timeout_s = compute_backoff_s(kFirstQuickTimeoutS, index, options_.attempt_timeout_s);
     }
@@ -94,10 +95,32 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
   }
 }
 
+// The answer can take days, so only other requests show whether the node is still running.
+Result<http::Response> Transport::send_while_responsive(const Attempt& attempt, const CallOptions& options) {
+  constexpr double kProbeIntervalS = 2;
+  const double probe_timeout_s = std::min(std::max(options.timeout_s.value_or(options_.timeout_s), kFirstQuickTimeoutS),
+                                          options_.attempt_timeout_s);
+  std::stop_source cancellation;
+  const std::stop_callback forward_stop(options.stop, [&] { cancellation.request_stop(); });
+  const std::jthread prober = run_periodically(kProbeIntervalS, [&](const std::stop_token& stop) {
+    http::ClientRequest probe{.url = attempt.endpoint + "/healthz"};
+    probe.io_timeout_s = probe_timeout_s;
+    probe.stop = stop;
+    const auto answer = http_client_.send(probe);
+    if (!answer && answer.error().code == ErrorCode::timeout) cancellation.request_stop();
+  });
+  http::ClientRequest request = attempt.request;
+  request.stop = cancellation.get_token();
+  auto response = http_client_.send(request);
+  if (response || !cancellation.stop_requested() || options.stop.stop_requested()) return response;
+  return make_error(ErrorCode::timeout, "{} has not responded for {} s", attempt.endpoint, probe_timeout_s);
+}
+
 Result<http::Response> Transport::send(http::ClientRequest request, CallKind kind, const CallOptions& options) {
   http::Response response;
   FTA_TRY(retry_request(std::move(request), kind, options, [&](Attempt& attempt) -> Status {
-    response = FTA_TRY(http_client_.send(attempt.request));
+    const bool is_long = attempt.request.io_timeout_s > options_.attempt_timeout_s;
+    response = FTA_TRY(is_long ? send_while_responsive(attempt, options) : http_client_.send(attempt.request));
     if (!response.is_success()) return tl::unexpected(http::parse_problem_response(response));
     return {};
   }));

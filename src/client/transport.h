@@ -24,6 +24,7 @@ struct Attempt {
   bool follow_redirect(const http::Response& response);
 
   int redirect_count = 0;
+  std::string endpoint;
 };
 
 // Thread-safe.
@@ -42,6 +43,7 @@ class Transport {
 
  private:
   size_t select_endpoint(size_t first_index) const;
+  Result<http::Response> send_while_responsive(const Attempt& attempt, const CallOptions& options);
 
   const ClientOptions options_;
   const http::Client http_client_;

@@ -118,7 +118,8 @@ def test_put_replaces_only_with_force(shared_cluster, tmp_path):
     result = cluster.run_fta("put", "-r", source, "/rerun", "--json", check=False)
     assert result.returncode == 1 and "/rerun/changed already exists" in result.stderr and "--force" in result.stderr
     assert json.loads(result.stdout) == {"file_count": 1, "size": 10, "skipped_count": 1}
-    assert cluster.run_fta("put", source / "same", "/rerun/same", check=False).returncode == 1
+    assert cluster.run_fta_json("put", source / "same", "/rerun/same")["skipped_count"] == 1
+    assert cluster.run_fta("put", source / "changed", "/rerun/changed", check=False).returncode == 1
     assert cluster.read_file("/rerun/changed") == first_content
     assert cluster.run_fta_json("put", "-r", "--force", source, "/rerun")["skipped_count"] == 2
     assert cluster.read_file("/rerun/changed") == (source / "changed").read_bytes()

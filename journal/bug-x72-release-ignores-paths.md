@@ -1,0 +1,12 @@
+# X72: `release` reports paths that it ignored
+
+**Found by.** An independent black-box test of the clients, run by a model.
+
+**How it showed.** Missing paths, directories and the new paths of moved files were counted as released, and the pins stayed.
+
+**Cause.** The catalog ignored unknown paths, and matched a request's files only by their requested path.
+
+**Fix.** It also matches by the file's present path, and returns the rest, which the answer lists under `failed`.
+
+**Test.** `test_release_reports_listed_paths_that_are_no_files` and `test_release_follows_a_moved_file` in
+`tests/system/test_cli_outcomes.py`.
