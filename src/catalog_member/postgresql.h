@@ -5,6 +5,7 @@
 #include "catalog_member/election_types.h"
 #include "catalog_member/member_directory.h"
 #include "catalog_member/members.h"
+#include "page_guard/page_guard.h"
 
 namespace fta::catalog_member {
 
@@ -44,7 +45,8 @@ class Postgresql {
   Postgresql(const Members& members, const NodeConfig& node, const MemberDirectory& directory, int log_descriptor)
       : members_(members), node_(node), directory_(directory), log_descriptor_(log_descriptor) {}
 
-  Status check_version() const;
+  // Fails unless the server is PostgreSQL 15 and loads the page guard. Must precede start_server.
+  Status check_version();
   // Writes the password for replication, and removes the files of Patroni and etcd, which release 0.1.0 ran.
   Status prepare_directory() const;
 
@@ -126,6 +128,8 @@ class Postgresql {
   const NodeConfig& node_;
   const MemberDirectory& directory_;
   const int log_descriptor_;
+  std::unique_ptr<page_guard::PageGuard> page_guard_;
+  bool is_copy_guarded_ = false;  // page_guard_ describes the current content of the data directory.
   pid_t pid_ = 0;
   bool is_promoted_ = false;
   std::string system_id_;

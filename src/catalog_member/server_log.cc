@@ -6,9 +6,12 @@
 #include <ext/stdio_filebuf.h>
 #include <iostream>
 
+#include "page_guard/page_table.h"
+
 namespace fta::catalog_member {
 
 LogFinding classify_log_line(std::string_view line) {
+  if (line.starts_with(page_guard::kDamageLinePrefix)) return LogFinding::damage;
   constexpr std::string_view kSeverityEnd = ":  ";
   const size_t offset = line.find(kSeverityEnd);
   const std::string_view message = offset == line.npos ? "" : line.substr(offset + kSeverityEnd.size());

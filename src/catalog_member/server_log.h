@@ -15,7 +15,7 @@ inline constexpr const char* kLogLinePrefix = "%e %m [%p] ";
 enum class LogFinding {
   none,
   suspicion,  // A corruption or I/O error, which a concurrent change of the schema can cause too.
-  damage,     // A page with a wrong checksum, or one that the disk cannot read.
+  damage,     // A report of the page guard, a wrong checksum, or a page that the disk cannot read.
   wal_wait,   // Replay has reached the end of the WAL that it can get.
 };
 

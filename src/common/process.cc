@@ -92,6 +92,8 @@ std::vector<char*> make_argument_vector(const std::vector<std::string>& argument
   ::_exit(127);
 }
 
+}  // namespace
+
 Result<File> create_memory_file() {
   const int descriptor = ::memfd_create("fta", MFD_CLOEXEC);
   if (descriptor < 0) return make_system_error("memfd_create", "fta");
@@ -99,8 +101,6 @@ Result<File> create_memory_file() {
   ::close(descriptor);
   return file;
 }
-
-}  // namespace
 
 ProcessTag make_process_tag(std::string_view identity) {
   ProcessTag hash = 0;  // Must not change between versions, unlike std::hash.

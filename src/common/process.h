@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/file.h"
 #include "common/result.h"
 
 namespace fta {
@@ -55,6 +56,9 @@ Result<pid_t> start_daemon(const DaemonOptions& options);
 // Starts a child that is killed when the calling thread ends. The descriptors become its standard streams.
 Result<pid_t> start_child(const std::vector<std::string>& arguments, int input_descriptor = 0,
                           int output_descriptor = 1, int error_descriptor = 2);
+
+// Returns an empty file without a name, which is stored in memory.
+Result<File> create_memory_file();
 
 // Returns the standard output of a child that exits with status 0.
 Result<std::string> run_child(const std::vector<std::string>& arguments, std::string_view input = {});

@@ -26,7 +26,7 @@ def install_fake_clocks(directory: pathlib.Path, fta_bin_directory: pathlib.Path
     for program, host_directory in [(fta_bin_directory / "ftad", "${2%/*}"),
                                     (POSTGRESQL_BIN_DIRECTORY / "postgres", "${2%/*/postgresql}")]:
         (directory / program.name).write_text(
-            f'#!/bin/sh\necho $$ >> "{directory}/pids"\nexec env LD_PRELOAD={library} '
+            f'#!/bin/sh\necho $$ >> "{directory}/pids"\nexec env LD_PRELOAD="$LD_PRELOAD {library}" '
             f'FAKETIME_TIMESTAMP_FILE="{host_directory}/clock-offset" FAKETIME_CACHE_DURATION=1 NO_FAKE_STAT=1 '
             f'FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 "{program}" "$@"\n')
         (directory / program.name).chmod(0o755)

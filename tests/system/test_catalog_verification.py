@@ -381,13 +381,14 @@ def test_two_differing_members_keep_their_copies_until_the_dispute_is_decided(ar
     wait_until_independent(archive)
     primary, name, third = archive.get_roles()
     damage_page = prepare_stale_page(archive, name)
-    archive.kill(third)
+    archive.kill(name)
     damage_page()
-
-    def is_damage_visible():
-        evict_shared_buffers(archive.get_member(primary), archive.get_member(name))
-        return count_stale_rows(archive, name) == 1
-    wait_until(is_damage_visible)
+    # A member that starts needs an answer from both other supervisors, but this makes the third copy no witness.
+    signal_processes(archive, [third], "/postgres -D", signal.SIGSTOP)
+    archive.start(name)
+    wait_until(lambda: archive.get_member(primary).query(
+        "SELECT 1 FROM pg_stat_replication WHERE application_name ~ %s AND state = 'streaming'", name))
+    archive.kill(third)
     wait_until(lambda: sum("trust-member" in alarm for alarm in list_alarms(archive)) == 2, 180, interval_s=1)
     time.sleep(5)
     assert (count_stale_rows(archive, primary), count_stale_rows(archive, name)) == (0, 1)

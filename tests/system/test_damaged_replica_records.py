@@ -5,7 +5,7 @@ import os
 import pytest
 
 from harness import wait_until
-from page_damage import evict_shared_buffers, load_member, write_checkpoint
+from page_damage import load_member, write_checkpoint
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 KEPT_ALARM = "replicas are kept"
@@ -29,20 +29,18 @@ def check_replicas_are_kept(cluster, replica_files, kept_count):
     assert len(replica_files - list_replica_files(cluster)) == 0
 
 
-def test_zeroed_page_of_files_under_a_running_primary_unlinks_nothing(cluster):
+def test_zeroed_page_of_files_unlinks_nothing(cluster):
     cluster.run_fta("drive", "down", "--all")
     for index in range(300):
         cluster.write_file(f"/waiting/{index}", os.urandom(100))
     replica_files = list_replica_files(cluster)
     member = load_member(cluster.directory, "catalog-0")
     page = member.list_table_pages("files")[0]
-    write_checkpoint(member, member)
+    cluster.down()
     page.fill_with_zeros()
-    evict_shared_buffers(member, member)
+    cluster.up_despite_damage("is damaged")
     (intact_count,), = cluster.query_catalog("SELECT count(size) FROM files")
     assert intact_count < 300
-    cluster.kill(*cluster.get_node_names("buffer"))
-    cluster.up()
     check_replicas_are_kept(cluster, replica_files, 2 * (300 - intact_count))
 
 
@@ -93,23 +91,18 @@ def test_stale_page_of_tapes_overwrites_nothing_even_without_the_cartridge_memor
         wait_until(lambda: not cluster.query_catalog("TABLE mounts"))
         write_checkpoint(member, member)
 
-    def restore_stale_page():
-        write_checkpoint(member, member)
-        page.write(stale_content)
-        evict_shared_buffers(member, member)
-        return cluster.query_catalog("SELECT 1 FROM tapes WHERE live_file_count = 1")
-
     member = load_member(cluster.directory, "catalog-0")
     archive_file("/first")
     page = member.list_table_pages("tapes", "live_file_count > 0")[0]
     stale_content = page.read()
     archive_file("/second")
-    cluster.kill(*cluster.get_node_names("tape"), *cluster.get_node_names("scheduler"))
-    wait_until(restore_stale_page)  # PostgreSQL overwrites the damage if it dirties the page after the checkpoint.
+    cluster.down()
+    assert page.read() != stale_content
+    page.write(stale_content)
     for directory in cluster.library_directories:
         for path in directory.glob("*.memory"):
             path.unlink()
-    cluster.up()
+    cluster.up_despite_damage("is damaged")
     archive_file("/third")
     assert [any(b"/second" in path.read_bytes() for path in directory.glob("*.tape"))
             for directory in cluster.library_directories] == [True, True]

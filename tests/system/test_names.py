@@ -7,7 +7,7 @@ import struct
 import pytest
 
 from harness import check_problem, run_fta, wait_until
-from page_damage import LINE_POINTER_BYTES, PAGE_HEADER, evict_shared_buffers, load_member, write_checkpoint
+from page_damage import LINE_POINTER_BYTES, PAGE_HEADER, load_member, write_checkpoint
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 
@@ -49,8 +49,9 @@ def has_name_alarm(cluster):
 def test_zeroed_page_of_entries_serves_no_other_file(cluster):
     paths = write_files(cluster, "/old", 300)
     member, page, lost_names = find_second_page(cluster)
+    cluster.down()
     page.fill_with_zeros()
-    evict_shared_buffers(member, member)
+    cluster.up_despite_damage("is damaged")
     member.query("VACUUM (DISABLE_PAGE_SKIPPING) entries")
     paths += write_files(cluster, "/new", 300)
     contents = {path: response.text for path in paths if (response := cluster.get(path)).ok}
@@ -69,15 +70,10 @@ def test_stale_page_of_entries_erases_no_moved_file(cluster):
     content = page.read()
     for name in names[:10]:
         assert move_entry(cluster, f"/incoming/{name}", f"/kept/{name}").status_code == 201
-
-    def restore_stale_page():
-        member.query("SELECT max(created_at_s) FROM entries")  # Sets the hint bits, so that the page stays clean.
-        write_checkpoint(member, member)
-        page.write(content)
-        evict_shared_buffers(member, member)
-        return member.query("SELECT count(*) FROM entries WHERE name = %s", names[0]) == [(2,)]
-
-    wait_until(restore_stale_page)  # PostgreSQL overwrites the damage if it dirties the page after the checkpoint.
+    cluster.down()
+    page.write(content)
+    cluster.up_despite_damage("is damaged")
+    assert member.query("SELECT count(*) FROM entries WHERE name = %s", names[0]) == [(2,)]
     cluster.run_fta("rm", "-r", "/incoming")
     wait_until(lambda: cluster.run_fta_json("status")["reclaim"]["pending_purges"] == 0)
     for name in names[:10]:
