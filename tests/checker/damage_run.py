@@ -1,7 +1,4 @@
-"""A run whose only fault is damage under one running catalog member.
-
-It has a cluster of its own, so that the allowance of damage_checks.py excuses no effect of any other fault.
-"""
+"""A run whose only fault is damage under one running catalog member, with the requests that best expose it."""
 
 import concurrent.futures
 import contextlib
@@ -17,9 +14,10 @@ import psycopg2
 from damage_checks import check_damage_history
 from fault_schedule import CLIENT_COUNT
 from final_state import record_final_state
-from history import Record, Recorder, load_history, select_operations, wait_until
+from history import Record, Recorder, load_history, select_operations
 from injector import Injector
 from member_damage import DAMAGE_KINDS, ELECTION_TIMEOUT_S, STRUCTURES, MemberDamage, open_member, wait_for_primary
+from node_state import check_verdicts
 from recording_client import RecordingClient, Request, has_status
 from seeded_run import (RECLAIM_DEADLINE_S, RECOVERY_TIMEOUT_S, TAPES_PER_LIBRARY, count_events, describe_members,
                         summarize_cluster, wait_until_recovered)
@@ -125,8 +123,7 @@ def vacuum_catalog(injector: Injector) -> None:
             open_member(injector.cluster, primary).query("VACUUM")
 
 
-def inject_damage(injector: Injector, generator: random.Random, kind: str, structure: str, table: str | None) -> bool:
-    """Returns whether the allowance applies, which an `exposure` record then delimits."""
+def inject_damage(injector: Injector, generator: random.Random, kind: str, structure: str, table: str | None) -> None:
     cluster, workload, files = injector.cluster, injector.workload, KeptFiles(injector.workload)
     is_idle, are_drives_down = generator.choice([(False, False), (True, False), (True, False), (True, True)])
     is_steered, is_vacuumed = generator.random() < 0.8, generator.random() < 0.5
@@ -144,11 +141,9 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
         files.store_files(OLD_GROUPS)
         if not damage.plan(files.change_rows):
             raise RuntimeError(f"found no page for {kind} of {structure} on {damage.name}")
-        exposure_start_s = time.monotonic()
         damage.apply_while_running()
-        if not (has_led := damage.was_primary()) and is_steered:
-            exposure_start_s = time.monotonic()
-            has_led = damage.steer_leadership()
+        has_led = damage.was_primary() or is_steered and damage.steer_leadership()
+        injector.client.recorder.append("member_damage", outcome="running, " + ("led" if has_led else "did not lead"))
         recovery = pool.submit(damage.wait_until_verified)
         if is_vacuumed:  # First, because a read marks the index entries of missing rows as dead.
             vacuum_catalog(injector)
@@ -161,42 +156,24 @@ def inject_damage(injector: Injector, generator: random.Random, kind: str, struc
         if not are_drives_down:  # Otherwise the users would fill the buffer.
             suspension.close()
         recovery.result()
-        if is_exposed := has_led and not damage.is_caught_by_checksum():
-            injector.client.recorder.append("exposure", start_s=exposure_start_s)
         files.repeat_requests()
         files.read_files()
         if are_drives_down:
             with contextlib.suppress(RuntimeError):  # The checks report a cluster that is down.
                 cluster.run_client("drive", "up", "--all")
-    return is_exposed
-
-
-def list_damage_reports(client: RecordingClient) -> list[Record]:
-    """Returns what tells an operator of damage that the primary has written back, and so sent to every member."""
-    audit, status = client.fetch_audit() or {}, client.fetch_status() or {}
-    return [*audit.get("violations", []), *(alarm for alarm in status.get("alarms", [])
-                                            if alarm["message"].startswith("all catalog members share this damage"))]
 
 
 def record_run(injector: Injector, index: int) -> None:
-    client, cluster, is_exposed = injector.client, injector.cluster, False
+    client, cluster = injector.client, injector.cluster
 
     def supervise() -> None:
-        nonlocal is_exposed
-        is_exposed = inject_damage(injector, random.Random(f"damage {index}"), *VARIANTS[index % len(VARIANTS)])
+        inject_damage(injector, random.Random(f"damage {index}"), *VARIANTS[index % len(VARIANTS)])
         client.abort_event.wait(RECLAIM_DEADLINE_S + 5)
 
     with watch_status(client, lambda: describe_members(cluster)):
         injector.workload.run(CLIENT_COUNT, supervise)
     wait_until_recovered(injector)
-    # A report that the cluster's own repair ends does not extend the allowance.
-    if is_exposed and not wait_until(lambda: not list_damage_reports(client), RECLAIM_DEADLINE_S, 2):
-        client.recorder.append("damage_reported", reports=list_damage_reports(client))
-        outcome = "allowance to the end"
-    else:
-        record_final_state(injector.workload, RECOVERY_TIMEOUT_S, cluster.list_buffer_directories())
-        outcome = "allowance until the pass" if is_exposed else "no allowance"
-    client.recorder.append("member_damage", outcome=f"running, {outcome}")
+    record_final_state(injector.workload, RECOVERY_TIMEOUT_S, cluster.list_buffer_directories())
 
 
 def run_damage(index: int, directory: pathlib.Path, is_isolated: bool) -> Record:
@@ -215,4 +192,5 @@ def run_damage(index: int, directory: pathlib.Path, is_isolated: bool) -> Record
     recorder.append("kept_files", file_ids=list_kept_file_ids(load_history(recorder.path)),
                     **summarize_storage(cluster.list_storage_directories()))
     history = load_history(recorder.path)
-    return {**count_events(history), "violations": check_damage_history(history, [summary])}
+    return {**count_events(history), "violations": [
+        *check_damage_history(history, [summary]), *check_verdicts(history, cluster.list_launcher_directories())]}

@@ -11,7 +11,7 @@ from cluster import Cluster
 from final_checks import LABEL_BYTES
 from history import wait_until
 from injector import Injector
-from member_damage import STRUCTURES, change_byte_under_member, damage_stopped_member
+from member_damage import STRUCTURES, damage_running_member, damage_stopped_member
 from node_state import is_recovered
 from simulated_cluster import LIBRARIES, NODE_HOSTS, SimulatedCluster
 from storage import flip_bit, list_replica_paths, restore_snapshot, take_snapshot
@@ -160,6 +160,6 @@ def list_destructive_faults(cluster: Cluster) -> dict[str, Callable[[Injector, r
         faults |= {f"unmounted_{role}": functools.partial(start_without_disks, cluster, role) for role in DISK_ROLES}
         faults |= {f"damaged_catalog_{structure}": functools.partial(damage_stopped_member, structure)
                    for structure in STRUCTURES}
-        faults["damaged_catalog_running"] = change_byte_under_member
+        faults["damaged_catalog_running"] = damage_running_member
         faults["zeroed_wal_catalog"] = zero_wal_page
     return faults

@@ -228,22 +228,13 @@ def check_full_pool_alarms(history: list[Record]) -> Iterator[Violation]:
                 yield Violation("wrong_alarms", f"no status says that {pool['name']} has no scratch tape")
 
 
-def check_safety(history: list[Record], versions: Versions) -> list[Violation]:
-    """The checks that hold even while the catalog's primary reads a damaged page."""
-    return [*(Violation(record["kind"], record["detail"]) for record in select_events(history, "violation")),
-            *check_bytes(history, versions), *check_evictions(history), *check_windows(history),
-            *check_disk_usage(history)]
-
-
-def check_records(history: list[Record], versions: Versions) -> list[Violation]:
-    """The checks of single answers and observations that depend on the catalog's rows."""
-    return [*check_refusals(history), *check_idempotency(history), *check_archived_claims(history, versions),
-            *check_pins(history), *check_losses(history), *check_full_pool_alarms(history),
-            *check_buffer_full_refusals(history), *check_reclaim_deadline(history, versions), *check_media(history)]
-
-
 def check_history(history: list[Record], summaries: list[Record]) -> list[Violation]:
     """`summaries` describe storage and nodes, and must cover every machine; none skips those checks."""
     versions = Versions(history)
-    return [*check_safety(history, versions), *check_linearizability(history, versions),
-            *check_records(history, versions), *check_final_state(history, versions, summaries)]
+    return [*(Violation(record["kind"], record["detail"]) for record in select_events(history, "violation")),
+            *check_bytes(history, versions), *check_evictions(history), *check_windows(history),
+            *check_disk_usage(history), *check_linearizability(history, versions), *check_refusals(history),
+            *check_idempotency(history), *check_archived_claims(history, versions), *check_pins(history),
+            *check_losses(history), *check_full_pool_alarms(history), *check_buffer_full_refusals(history),
+            *check_reclaim_deadline(history, versions), *check_media(history),
+            *check_final_state(history, versions, summaries)]

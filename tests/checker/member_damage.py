@@ -12,7 +12,7 @@ import psycopg2.errors
 from cluster import Cluster
 from history import Record, wait_until
 from injector import Injector
-from node_state import is_recovered, is_verified_since
+from node_state import is_recovered, is_verified_since, list_damage_verdicts
 from page_damage import (PAGE_BYTES, CommitBit, Member, Page, advance_xact_pages, create_eviction_table,
                          evict_shared_buffers, load_member, write_checkpoint)
 
@@ -80,6 +80,12 @@ class MemberDamage:
             return False
         change_rows()
         return self._retry_step(self._choose_target)
+
+    def wait_for_changes(self, suspension: contextlib.ExitStack | None) -> None:
+        """Lets the users change the rows that a stale page will lack. Then suspends them until `suspension` ends."""
+        time.sleep(self.generator.uniform(2, 5) if self.kind == "stale_page" else 0)
+        if suspension is not None:
+            suspension.enter_context(self.injector.workload.suspend_users())
 
     def apply_while_stopped(self, stopped_members: list[str]) -> int:
         fault_id = self._record_fault(stopped_members=stopped_members)
@@ -197,10 +203,11 @@ class MemberDamage:
 
     def _record_fault(self, **details: object) -> int:
         self.start_s = time.monotonic()
+        log_path = self.injector.cluster.get_launcher_directory(self.name) / "logs" / f"{self.name}.log"
         return self.injector.record_fault(
             f"{self.kind}_{self.structure}_{'running' if self.is_running else 'stopped'}", [self.name],
             relation=self._target.relation, path=str(self._target.page.path), block=self._target.page.block,
-            is_primary=self.was_primary(), **details)
+            is_primary=self.was_primary(), earlier_verdict_count=len(list_damage_verdicts(log_path)), **details)
 
     def _write_damage(self) -> None:
         _, page, commit_bit = self._target
@@ -224,13 +231,7 @@ def damage_stopped_member(structure: str, injector: Injector, generator: random.
     with injector.reserve_nodes(members), contextlib.ExitStack() as stack:
         name = injector.choose_node(generator, "catalog", 0.3)
         damage = MemberDamage(injector, generator, name, structure, kind, is_running=False)
-
-        def change_rows() -> None:
-            time.sleep(generator.uniform(2, 5) if kind == "stale_page" else 0)
-            if is_idle:
-                stack.enter_context(injector.workload.suspend_users())
-
-        if not damage.plan(change_rows):
+        if not damage.plan(lambda: damage.wait_for_changes(stack if is_idle else None)):
             return None
         fault_id = damage.apply_while_stopped(members if restarts_all else [name])
         outcome = "led with the page" if damage.steer_leadership() and damage.is_on_disk() else "did not lead with it"
@@ -241,13 +242,12 @@ def damage_stopped_member(structure: str, injector: Injector, generator: random.
     return fault_id
 
 
-def change_byte_under_member(injector: Injector, generator: random.Random) -> int | None:
-    """A checksum exposes this damage, so it needs no allowance. damage_run.py has the kinds that do."""
+def damage_running_member(injector: Injector, generator: random.Random) -> int | None:
     with injector.reserve_nodes(injector.cluster.list_nodes("catalog")):
         damage = MemberDamage(injector, generator, injector.choose_node(generator, "catalog", 0.5),
-                              generator.choice(["table", "index"]), "changed_byte", is_running=True)
-        with injector.workload.suspend_users():
-            if not damage.plan(lambda: None):
+                              generator.choice(STRUCTURES), generator.choice(DAMAGE_KINDS), is_running=True)
+        with contextlib.ExitStack() as stack:
+            if not damage.plan(lambda: damage.wait_for_changes(stack)):
                 return None
             fault_id = damage.apply_while_running()
         if not damage.was_primary():

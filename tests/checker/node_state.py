@@ -8,12 +8,13 @@ import time
 from typing import Iterable, Iterator
 
 from cluster import BIN_DIRECTORY, has_member_verification, run_command
-from history import Record, Violation
+from history import Record, Violation, select_events
 
 MIN_MEMBER_COUNT = 3
 # `invariant violated for index "NAME"` is amcheck's report of a damaged index, which a member logs and repairs.
 FATAL_LOG_LINE = re.compile(
     r'^.*((ERROR|WARNING): \w+Sanitizer|: runtime error: |invariant violated(?! for index ")).*', re.MULTILINE)
+DAMAGE_VERDICT = re.compile(r"^.*its copy of the catalog is damaged: .*", re.MULTILINE)
 
 
 def describe_nodes(launcher_directories: Iterable[pathlib.Path]) -> list[Record]:
@@ -40,6 +41,19 @@ def is_verified_since(member: Record, start_s: float) -> bool:
 def list_fatal_log_lines(launcher_directories: Iterable[pathlib.Path]) -> list[str]:
     return [f"{path.name}: {match[0]}" for directory in launcher_directories for path in directory.glob("logs/*.log")
             if (match := FATAL_LOG_LINE.search(path.read_text(errors="replace")))]
+
+
+def list_damage_verdicts(log_path: pathlib.Path) -> list[str]:
+    return DAMAGE_VERDICT.findall(log_path.read_text(errors="replace"))
+
+
+def check_verdicts(history: list[Record], launcher_directories: Iterable[pathlib.Path]) -> Iterator[Violation]:
+    """Requires that no member is judged damaged before a fault damages it. That fault has `earlier_verdict_count`."""
+    for path in (path for directory in launcher_directories for path in directory.glob("logs/catalog-*.log")):
+        counts = [fault["earlier_verdict_count"] for fault in select_events(history, "fault")
+                  if "earlier_verdict_count" in fault and path.stem in fault["targets"]]
+        for line in list_damage_verdicts(path)[:min(counts, default=None)]:
+            yield Violation("false_damage_verdict", f"{path.stem}: {line}")
 
 
 def check_nodes(summaries: list[Record]) -> Iterator[Violation]:

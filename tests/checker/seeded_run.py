@@ -21,7 +21,7 @@ from history_checks import check_history
 from injector import Injector
 from media_checks import count_media_events
 from media_operator import MediaOperator
-from node_state import describe_nodes, is_recovered, list_fatal_log_lines
+from node_state import check_verdicts, describe_nodes, is_recovered, list_fatal_log_lines
 from pool_filler import PoolFiller
 from recording_client import RecordingClient, Request, has_status
 from simulated_cluster import WOKEN_ROLES, SimulatedCluster
@@ -103,7 +103,8 @@ def finish_run(injector: Injector, timeout_s: float, reclaim_deadline_s: float) 
     summary = summarize_cluster(cluster, load_history(history_path), reclaim_deadline_s)
     history_path.with_name("storage.json").write_text(json.dumps(summary))
     history = load_history(history_path)
-    return {**count_events(history), "violations": check_history(history, [summary])}
+    return {**count_events(history), "violations": [
+        *check_history(history, [summary]), *check_verdicts(history, cluster.list_launcher_directories())]}
 
 
 def run_closing_probes(cluster: SimulatedCluster, injector: Injector, has_full_pools: bool, result: Record) -> None:
@@ -122,14 +123,16 @@ def run_closing_probes(cluster: SimulatedCluster, injector: Injector, has_full_p
         if not probe or result["violations"]:
             continue
         wait_until_recovered(injector)
+        history = load_history(injector.client.recorder.path)
         try:
-            if violations := select_events(load_history(injector.client.recorder.path), "violation"):
+            if violations := select_events(history, "violation"):
                 raise ProbeFailure(Violation(violations[0]["kind"], f"before {name}: {violations[0]['detail']}"))
             if name != "pin_under_pressure":  # It injects no fault.
                 result["faults"][name] = 1
             result["violations"] += probe(injector, random.Random(f"{name} {injector.workload.seed}"))
         except ProbeFailure as failure:
             result["violations"] += failure.args
+        result["violations"] += check_verdicts(history, cluster.list_launcher_directories())
 
 
 def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_faults: bool,

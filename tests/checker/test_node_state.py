@@ -5,7 +5,7 @@ import re
 import pytest
 
 from cluster import BIN_DIRECTORY
-from node_state import list_fatal_log_lines
+from node_state import check_verdicts, list_fatal_log_lines
 
 INVARIANT_FAILURE = "invariant violated at ledger.cc:12: size > 0"
 AMCHECK_REPORT = 'this copy is damaged: item order invariant violated for index "files_pkey"'
@@ -37,3 +37,16 @@ def test_invariant_messages_of_program_are_fatal(tmp_path, program):
     assert messages
     for message in messages:
         assert scan_log(tmp_path, [message.decode()])
+
+
+@pytest.mark.parametrize("fault, is_false", [
+    ({"targets": ["catalog-1"], "earlier_verdict_count": 0}, False), ({"targets": ["catalog-1"]}, True),
+    ({"targets": ["catalog-1"], "earlier_verdict_count": 1}, True),
+    ({"targets": ["catalog-2"], "earlier_verdict_count": 0}, True)])
+def test_verdict_of_damage_needs_earlier_damage_to_that_member(tmp_path, fault, is_false):
+    verdict = "its copy of the catalog is damaged: "
+    assert verdict.encode() in (BIN_DIRECTORY / "fta").read_bytes()
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs/catalog-1.log").write_text(f"[error] {verdict}pg_xact\n")
+    violations = check_verdicts([{"event": "fault", **fault}], [tmp_path])
+    assert [violation.kind for violation in violations] == ["false_damage_verdict"] * is_false
