@@ -10,14 +10,15 @@ namespace {
 // Covers the list, and the trees and texts of the catalog call and of the response.
 size_t estimate_item_bytes(std::string_view text, std::string_view error_message) {
   constexpr size_t kOverheadBytes = 400;
-  constexpr size_t kCopyCount = 6;
-  return kOverheadBytes + kCopyCount * get_escaped_size(text) + kCopyCount / 2 * get_escaped_size(error_message);
+  constexpr size_t kCopyCount = 5;
+  constexpr size_t kErrorCopyCount = 3;
+  return kOverheadBytes + kCopyCount * get_escaped_size(text) + kErrorCopyCount * get_escaped_size(error_message);
 }
 
 }  // namespace
 
 Status read_items(const Call& call, const ItemListFormat& format, const ItemHandler& handle_item) {
-  constexpr size_t kParserCopyCount = 2;  // Its stack, and the item.
+  constexpr size_t kParserCopyCount = 3;  // Its stack, the item, and the item's text.
   const std::string body = FTA_TRY(call.exchange.read_body());
   const ItemListSize size = FTA_TRY(parse_items(body, format));
   FTA_TRY(call.exchange.charge_parsed_bytes(kParserCopyCount * size.max_item_text_bytes));
@@ -101,7 +102,10 @@ Result<std::vector<catalog::PathLocality>> get_localities(const Call& call, cons
   FTA_TRY(process_in_parts(paths.size(), [&](size_t begin, size_t end) -> Status {
     const auto part =
         FTA_TRY(call.gateway.get_catalog().call(catalog::GetLocalities{{paths.begin() + begin, paths.begin() + end}}));
-    FTA_CHECK(part.size() == end - begin);
+    if (part.size() != end - begin) {
+      return make_error(ErrorCode::internal, "the catalog returned {} localities for {} paths", part.size(),
+                        end - begin);
+    }
     std::ranges::copy(part, localities.begin() + begin);
     return {};
   }));

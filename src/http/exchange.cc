@@ -25,8 +25,8 @@ class ConnectionExchange final : public Exchange {
       : connection_(connection),
         options_(options),
         stop_(std::move(stop)),
-        buffered_charge_(budgets.free_buffered_bytes, kUnchargedBodyBytes),
-        parsed_charge_(budgets.free_parsed_bytes, kUnchargedParsedBytes) {}
+        buffered_charge_(budgets.buffered, kUnchargedBodyBytes),
+        parsed_charge_(budgets.parsed, kUnchargedParsedBytes) {}
 
   Status set_request(Head head, bool allows_keep_alive) {
     is_http_1_1_ = head.is_http_1_1;
@@ -128,7 +128,7 @@ class ConnectionExchange final : public Exchange {
 
   Status charge_parsed_bytes(size_t byte_count) override {
     if (parsed_charge_.add_bytes(byte_count)) return {};
-    if (std::cmp_less_equal(parsed_charge_.get_peak_bytes(), options_.max_parsed_body_bytes))
+    if (std::cmp_less_equal(parsed_charge_.get_used_bytes(), options_.max_parsed_body_bytes))
       return make_overload_error();
     return make_error(ErrorCode::too_large, "processing the body needs more than {} bytes of memory; send fewer items",
                       options_.max_parsed_body_bytes);
@@ -140,7 +140,7 @@ class ConnectionExchange final : public Exchange {
 
   void release_memory() {
     // glibc keeps freed memory in the arena of each thread, where the requests of other connections cannot use it.
-    if (buffered_charge_.get_peak_bytes() + parsed_charge_.get_peak_bytes() >= kMinTrimmedBytes) ::malloc_trim(0);
+    if (buffered_charge_.get_used_bytes() + parsed_charge_.get_used_bytes() >= kMinTrimmedBytes) ::malloc_trim(0);
     buffered_charge_.release_bytes();
     parsed_charge_.release_bytes();
   }

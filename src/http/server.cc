@@ -129,8 +129,8 @@ class ThreadedServer final : public Server {
   const std::unique_ptr<Socket> listener_;
   const TlsContext tls_context_;
   const int port_;
-  mutable MemoryBudgets budgets_{static_cast<int64_t>(options_.max_buffered_body_bytes),
-                                 static_cast<int64_t>(options_.max_parsed_body_bytes)};
+  mutable MemoryBudgets budgets_{MemoryBudget(options_.max_buffered_body_bytes),
+                                 MemoryBudget(options_.max_parsed_body_bytes)};
   mutable std::mutex mutex_;
   std::condition_variable thread_finished_;
   std::list<ConnectionThread> running_threads_;

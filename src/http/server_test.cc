@@ -81,6 +81,21 @@ TEST_F(ServerTest, LimitsTheTotalOfBufferedBodies) {
   server.reset();
 }
 
+TEST_F(ServerTest, LimitsTheMemoryOfParsedBodies) {
+  router.add_route("POST", "/parse", [](Exchange& exchange) -> Status {
+    FTA_TRY(exchange.read_json());
+    return exchange.send_response({});
+  });
+  restart_server({.max_parsed_body_bytes = 1'000'000});
+  const auto send_array = [&](size_t size) {
+    return client.send({.method = "POST", .url = get_url("/parse"), .body = format_json(std::vector<int>(size))})
+        .value()
+        .status;
+  };
+  EXPECT_EQ(send_array(30'000), 413);
+  EXPECT_EQ(send_array(5000), 200);
+}
+
 TEST_F(ServerTest, ReportsTruncatedBodies) {
   for (const std::string rest : {"Content-Length: 5\r\n\r\nab", "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n"}) {
     EXPECT_THAT(send_raw_request("PUT /echo HTTP/1.1\r\n" + rest), StartsWith("HTTP/1.1 504 "));

@@ -51,7 +51,7 @@ def test_scope_and_item_count_are_checked_before_items_are_built(cluster):
     check_problem(cluster.request("POST", "/api/v1/archiveinfo", data=body, token=token), 413, "100000")
     assert memory.get_growth_mib() < 150
     assert post_in_parallel(cluster, "/api/v1/archiveinfo", body, 8, token=token) - {503} == {413}
-    assert memory.get_growth_mib() < 1.5 * BODY_BUDGET_MIB
+    assert memory.get_growth_mib() < BODY_BUDGET_MIB + 64
     wait_until(lambda: memory.get_growth_mib("VmRSS") < 100, 10, "the return of the memory")
 
 
@@ -59,8 +59,9 @@ def test_scope_and_item_count_are_checked_before_items_are_built(cluster):
     ("/api/v1/archiveinfo", b'{"paths":[[', NESTED_ITEM, b"]]}", MAX_BODY_BYTES, 4, 200),
     ("/api/v1/archiveinfo", b'{"paths":["/a"],"other":[', NESTED_ITEM, b"]}", MAX_BODY_BYTES, 4, 200),
     ("/api/v1/archiveinfo", b'{"paths":[', b'"/' + b"x" * 700 + b'"', b"]}", MAX_BODY_BYTES, 4, 200),
+    ("/api/v1/archiveinfo", b'{"paths":["', b"x", b'"]}', 63 * MIB, 4, 200),
     ("/api/admin/list_nodes", b'{"other":[', NESTED_ITEM, b"]}", 4 * MIB, 16, 400),
-], ids=["one_item", "unknown_member", "long_paths", "admin"])
+], ids=["one_item", "unknown_member", "long_paths", "one_string", "admin"])
 def test_parallel_bodies_at_the_limit_stay_within_the_budgets(cluster, path, prefix, item, suffix, size, count,
                                                               expected_status):
     memory, body = GatewayMemory(cluster), fill_body(prefix, item, suffix, size)
