@@ -12,6 +12,7 @@
 #include "catalog/revocation_operations.h"
 #include "catalog/stage_operations.h"
 #include "common/api.h"
+#include "common/clock.h"
 #include "common/path.h"
 #include "common/random.h"
 #include "common/strict_json.h"
@@ -107,7 +108,7 @@ Result<json::value> call_operation(catalog::Catalog& catalog, const Operation& o
                        std::same_as<Operation, catalog::RemoveRevocation>) {
     json::value request = to_json(operation);
     request.get_object()["caller"] = to_json(catalog::RevocationCaller{
-        principal.subject, principal.token_id, principal.issued_at_s, principal.revocation_version});
+        principal.subject, principal.token_id, principal.issued_at_s, principal.revocation_version, get_unix_time_s()});
     return catalog.call_function(Operation::kFunction, Operation::kLane, json::serialize(request));
   } else if constexpr (std::same_as<Operation, catalog::RepairNames>) {
     return to_json(FTA_TRY(catalog.call(operation, kRepairNamesTimeoutS)));

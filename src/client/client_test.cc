@@ -246,6 +246,13 @@ TEST_F(ClientTest, RedirectDoesNotReceiveTheToken) {
   EXPECT_THAT(get_header_values("Authorization"), ElementsAre("Bearer secret", ""));
 }
 
+TEST_F(ClientTest, DownloadIsRepeatedIfItsSignedUrlIsRefused) {
+  const http::Response redirect{307, {{"Location", endpoint_ + "/file?signature=1"}}};
+  script_ = {[=](http::Exchange& exchange) { return exchange.send_response(redirect); },
+             [](http::Exchange& exchange) { return exchange.send_response({401}); }, serve_content(content_, "1")};
+  EXPECT_TRUE(download_text() == content_);
+}
+
 TEST_F(ClientTest, ListingReturnsEachUnchangedEntryOnceWhileOthersChange) {
   constexpr int kNameCount = 60'001;
   std::atomic<int> request_count = 0;

@@ -24,8 +24,8 @@ def encode_base64url(data):
     return base64.urlsafe_b64encode(data).decode().rstrip("=")
 
 
-def create_outside_token(key):
-    claims = {"iss": ISSUER, "aud": "fta", "sub": "alice", "exp": time.time() + 3600}
+def create_outside_token(key, **overrides):
+    claims = {"iss": ISSUER, "aud": "fta", "sub": "alice", "exp": time.time() + 3600} | overrides
     text = ".".join(encode_base64url(json.dumps(part).encode()) for part in ({"alg": "ES256", "kid": "a"}, claims))
     numbers = utils.decode_dss_signature(key.sign(text.encode(), ec.ECDSA(hashes.SHA256())))
     return text + "." + encode_base64url(b"".join(number.to_bytes(32, "big") for number in numbers))

@@ -8,12 +8,15 @@ import pathlib
 import shutil
 import subprocess
 import sys
+import time
 import urllib.parse
 
 import pytest
 import requests
+from cryptography.hazmat.primitives import serialization
 
 from harness import BIN_DIRECTORY, check_problem, wait_until
+from test_credential_sources import create_outside_token
 from test_credentials import get_statuses, wait_for_status
 
 sys.path.append(str(pathlib.Path(__file__).parents[1] / "checker"))
@@ -26,10 +29,11 @@ pytestmark = pytest.mark.settings(catalog_members=1)
 def make_clock_environment(tmp_path):
     fake_clocks.install_fake_clocks(tmp_path / "clocks", BIN_DIRECTORY)
     environment = os.environ | {
-        "LD_PRELOAD": str(tmp_path / "clocks/libfaketime.so"), "NO_FAKE_STAT": "1", "FAKETIME_DISABLE_SHM": "1",
+        "LD_PRELOAD": str(tmp_path / "clocks/libfaketime.so"), "NO_FAKE_STAT": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0",
         "ASAN_OPTIONS": "verify_asan_link_order=0"}
     yield lambda clock_offset: environment | {"FAKETIME": clock_offset}
+    fake_clocks.remove_shared_memory(tmp_path / "clocks")
     shutil.rmtree(tmp_path / "clocks")
 
 
@@ -106,16 +110,35 @@ def test_user_whose_name_starts_like_a_node_subject_can_be_revoked(shared_cluste
     wait_for_status(shared_cluster, token, 401)
 
 
+@contextlib.contextmanager
+def run_gateway(cluster, environment):
+    """Restarts buffer-0 with `environment`."""
+    cluster.kill("buffer-0")
+    command = [BIN_DIRECTORY / "ftad", "--config", cluster.directory / "ftad.json", "--node", "buffer-0"]
+    with subprocess.Popen(command, env=environment) as node:
+        pathlib.Path(environment["LD_PRELOAD"]).with_name("pids").write_text(str(node.pid))
+        try:
+            cluster.wait_until_healthy("buffer-0")
+            yield
+        finally:
+            node.terminate()
+
+
 @pytest.mark.settings(redirect_threshold_bytes=1)
 def test_redirect_of_a_node_with_a_slow_clock_is_valid(cluster, make_clock_environment):
     cluster.run_fta("node", "drain", "buffer-0")
-    cluster.kill("buffer-0")
-    cluster.write_file("/file", content := bytes(500_000))
-    command = [BIN_DIRECTORY / "ftad", "--config", cluster.directory / "ftad.json", "--node", "buffer-0"]
-    with subprocess.Popen(command, env=make_clock_environment("-1h")) as node:
-        try:
-            cluster.wait_until_healthy("buffer-0")
-            url = wait_until(lambda: cluster.get("/file", endpoint=0, allow_redirects=False).headers.get("Location"))
-            assert requests.get(url).content == content
-        finally:
-            node.terminate()
+    with run_gateway(cluster, make_clock_environment("-1h")):
+        cluster.write_file("/file", content := bytes(2_000_000), endpoint=0)
+        url = wait_until(lambda: cluster.get("/file", endpoint=0, allow_redirects=False).headers.get("Location"))
+        assert requests.get(url).content == content
+
+
+def test_token_without_a_revocation_version_is_revoked_if_the_catalog_is_behind(cluster, make_clock_environment):
+    key = serialization.load_pem_private_key((cluster.directory / "secrets/signing_key.pem").read_bytes(), None)
+    issuer = f"https://{cluster.config['cluster']['cluster_id']}.fta.invalid"
+    token = create_outside_token(key, iss=issuer, aud=issuer, exp=None, iat=time.time() + 3600)
+    assert cluster.get("/metrics", token=token).ok
+    with run_gateway(cluster, make_clock_environment("+1h")):
+        assert cluster.request("POST", "/api/admin/revoke_tokens", endpoint=0,
+                               json={"kind": "subject", "name": "alice", "is_blocked": False}).ok
+        wait_for_status(cluster, token, 401)

@@ -21,7 +21,8 @@ END $$;
 CREATE FUNCTION revoke_tokens(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   max_name_bytes CONSTANT int := 1024;
-  max_clock_skew_s CONSTANT float8 := 60;
+  issuer_skew_s CONSTANT float8 := 60;
+  catalog_lag_s CONSTANT float8 := greatest((request#>>'{caller,gateway_time_s}')::float8 - get_time(), 0);
   revocation revocations;
 BEGIN
   IF request->>'kind' = 'token' AND request->>'name' !~ '^[0-9a-f]{32}$' THEN
@@ -35,11 +36,12 @@ BEGIN
   END IF;
   INSERT INTO revocations
   VALUES (request->>'kind', request->>'name', (request->'is_blocked')::boolean, get_time(),
-          request->'identity'->>'user', advance_revocations_version(), max_clock_skew_s)
+          request->'identity'->>'user', advance_revocations_version(), issuer_skew_s + round(catalog_lag_s))
   ON CONFLICT (kind, name) DO UPDATE
   SET is_blocked = revocations.is_blocked OR excluded.is_blocked, revoked_by = excluded.revoked_by,
       revoked_at_s = greatest(revocations.revoked_at_s, excluded.revoked_at_s), version = excluded.version,
-      clock_skew_s = excluded.clock_skew_s
+      clock_skew_s = greatest(excluded.clock_skew_s,  -- The covered period never shrinks.
+                              revocations.clock_skew_s - greatest(excluded.revoked_at_s - revocations.revoked_at_s, 0))
   RETURNING * INTO revocation;
   RETURN to_jsonb(revocation);
 END $$;
