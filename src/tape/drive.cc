@@ -17,7 +17,7 @@ Drive::Drive(DriveId drive_id, std::string name, std::unique_ptr<TapeDrive> devi
       activity_start_s_(get_monotonic_s()) {}
 
 Status Drive::load(const catalog::MountOrder& order, double timeout_s, const std::stop_token& stop) {
-  if (get_status().loaded_tape_id == order.tape_id) return {};
+  if (get_status().loaded_tape_id == order.tape_id && device_->get_end_of_data()) return {};
   FTA_TRY(unload());
   set_activity(DriveActivity::mount);
   FTA_TRY(device_->load(order.tape_name, order.capacity_bytes, timeout_s, stop));

@@ -22,7 +22,7 @@ class Drive {
   // `on_change` is called when the loaded tape or the faulty flag changes.
   Drive(DriveId drive_id, std::string name, std::unique_ptr<TapeDrive> device, std::function<void()> on_change);
 
-  // Does nothing if the tape is loaded, and first unloads any other.
+  // Does nothing if the tape is loaded. First unloads any other, or a cartridge that has left the library.
   Status load(const catalog::MountOrder& order, double timeout_s, const std::stop_token& stop);
   Status unload();  // Does nothing without a tape.
   Status locate(int64_t position);

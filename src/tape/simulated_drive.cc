@@ -159,7 +159,9 @@ Status SimulatedDrive::flush() {
 Result<int64_t> SimulatedDrive::get_end_of_data() const {
   struct stat attributes {};
   if (::fstat(tape_file_.get_descriptor(), &attributes) != 0) return make_system_error("stat", tape_file_.get_path());
-  if (attributes.st_nlink == 0) {
+  struct stat named {};
+  if (::stat(tape_file_.get_path().c_str(), &named) != 0 || named.st_dev != attributes.st_dev ||
+      named.st_ino != attributes.st_ino) {
     return make_error(ErrorCode::io_error, "{} was removed while it was loaded", tape_file_.get_path());
   }
   return attributes.st_size;
@@ -179,6 +181,7 @@ std::optional<CartridgeMemory> SimulatedDrive::read_memory() const {
 }
 
 Status SimulatedDrive::write_memory(const CartridgeMemory& memory) {
+  FTA_TRY(get_end_of_data());  // See store_head_position.
   {
     const std::scoped_lock lock(state_mutex_);
     state_.memory = memory;
@@ -202,6 +205,8 @@ Status SimulatedDrive::move_head(int64_t position) {
 }
 
 Status SimulatedDrive::store_head_position(std::optional<int64_t> position) {
+  // The lock of a tape file that has left the library excludes no drive, so the memory file can be a successor's.
+  if (!get_end_of_data()) return {};
   const std::scoped_lock lock(state_mutex_);
   state_.head_position = position;
   return write_cartridge_state(memory_file_, state_);

@@ -56,6 +56,7 @@ class TapeDrive {
   virtual int64_t get_position() const = 0;
 
   // The cartridge's directory and memory chip (READ and WRITE ATTRIBUTE) are accessed without moving the tape.
+  // get_end_of_data and write_memory fail once the cartridge has left the library, like every write.
   virtual Result<int64_t> get_end_of_data() const = 0;
   virtual std::optional<CartridgeMemory> read_memory() const = 0;
   virtual Status write_memory(const CartridgeMemory& memory) = 0;
