@@ -42,8 +42,11 @@ Status admit_tape(Mount& mount, bool will_write) {
     return will_write ? make_error(ErrorCode::fenced, "the records of tape {} are disputed", tape.name) : Status{};
   }
   if (finding.kind == Kind::consistent) {
-    const CartridgeMemory memory = mount.make_memory(tape.end_position);
-    return mount.drive.get_device().read_memory() == memory ? Status{} : mount.drive.get_device().write_memory(memory);
+    // The memory gets a new generation only once the previous one's data is gone; see has_missed_writes.
+    const std::optional<CartridgeMemory> memory = mount.drive.get_device().read_memory();
+    const bool has_old_tail = memory && memory->label.generation < tape.generation &&
+                              FTA_TRY(mount.drive.get_device().get_end_of_data()) > tape.end_position;
+    return has_old_tail ? Status{} : mount.update_memory();
   }
   const bool is_reported = tape.intact_length && *tape.intact_length <= finding.intact_length;
   if (!is_reported && tape.end_position > 0) {

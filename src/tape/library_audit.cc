@@ -13,6 +13,7 @@ namespace fta::tape {
 namespace {
 
 using catalog::TapeInfo;
+using Kind = TapeFinding::Kind;
 
 constexpr size_t kMaxViolationCount = 10'000;
 
@@ -46,37 +47,65 @@ Result<int64_t> get_end_of_data(const LibraryConfig& library, const TapeInfo& ta
 }
 
 Status report_tail(catalog::Catalog& catalog, const LibraryConfig& library, const TapeInfo& tape) {
-  const int64_t end_of_data = FTA_TRY(get_end_of_data(library, tape));
+  const int64_t end_of_data = get_end_of_data(library, tape).value_or(0);
   if (end_of_data > tape.end_position && !tape.tail_since_s) {
     FTA_TRY(catalog.call(catalog::ReportTapeTail{tape.tape_id, tape.generation, end_of_data}));
   }
   return {};
 }
 
-// Finds what needs no reading of the tape, except a loss that the catalog knows. `tape` was listed before the files
-// are read, so a suspect is compared with a listing made afterwards: a writer or a relabel may have come in between.
+// A memory that lags the catalog follows a crash, or is an old disk's, whose tail can be as long as what was recorded
+// since. Only the headers after `start_position`, the remembered end of data, tell them apart.
+Result<TapeFinding> check_recent_headers(catalog::Catalog& catalog, const LibraryConfig& library, const TapeInfo& tape,
+                                         int64_t start_position) {
+  const Result<CartridgeReader> reader = CartridgeReader::open(get_tape_path(library.directory, tape.name));
+  if (!reader) return TapeFinding{Kind::inaccessible, reader.error().message};
+  if (reader->get_label().generation < tape.get_label_generation()) {
+    return TapeFinding{Kind::loss, fmt::format("the label has the old generation {}", reader->get_label().generation)};
+  }
+  catalog::ListSegments request{.tape_id = tape.tape_id, .start_position = start_position};
+  while (true) {
+    const std::vector<catalog::Segment> segments = FTA_TRY(catalog.call(request));
+    for (const catalog::Segment& segment : segments) {
+      const Result<FileHeader> header = reader->read_file_header(segment.position);
+      const Status status = header.and_then([&](const FileHeader& found) { return check_header(found, segment); });
+      if (status || segment.is_damaged) continue;
+      if (status.error().code != ErrorCode::corrupt) return TapeFinding{Kind::inaccessible, status.error().message};
+      return TapeFinding{header ? Kind::loss : Kind::unreadable, status.error().message, segment.position};
+    }
+    if (std::ssize(segments) < request.limit) return TapeFinding{};
+    request.start_position = segments.back().position + 1;
+  }
+}
+
+// Finds what needs no drive, except a loss that the catalog knows. `tape` was listed before the files are read, so a
+// suspect is compared with a listing made afterwards: a writer or a relabel may have come in between. Only a catalog
+// call fails it, so that one cartridge's error hides no other's.
 Result<TapeFinding> inspect_cartridge(node::NodeContext& context, const LibraryConfig& library, const TapeInfo& tape) {
-  const std::optional<CartridgeMemory> memory =
-      FTA_TRY(read_optional_file(get_memory_path(library.directory, tape.name), CartridgeState{}, read_cartridge_state))
-          .memory;
-  const int64_t size = FTA_TRY(get_end_of_data(library, tape));
+  const Result<CartridgeState> state =
+      read_optional_file(get_memory_path(library.directory, tape.name), CartridgeState{}, read_cartridge_state);
+  const std::optional<CartridgeMemory> memory = state ? state->memory : std::nullopt;
+  const Result<int64_t> size = get_end_of_data(library, tape);
   const auto find_conflict = [&](const TapeInfo& record) {
     return memory ? find_catalog_conflict(*memory, context.config.cluster_id, record) : std::nullopt;
   };
-  const bool is_lost = size < tape.end_position || has_missed_writes(memory, tape);
-  if (!is_lost && !find_conflict(tape)) return TapeFinding{};
+  TapeFinding finding;
+  if (!size) {
+    finding = {Kind::inaccessible, size.error().message};
+  } else if (*size < tape.end_position || has_missed_writes(memory, tape)) {
+    const int64_t length = get_intact_length(*size, memory, tape);
+    finding = {Kind::loss, fmt::format("{} of {} recorded bytes are present", length, tape.end_position), length};
+  } else if (!state) {
+    finding = {Kind::inaccessible, state.error().message};
+  } else if (memory && memory->end_position < tape.end_position) {
+    finding = FTA_TRY(check_recent_headers(context.get_catalog(), library, tape, memory->end_position));
+  }
+  if (finding.kind == Kind::consistent && !find_conflict(tape)) return finding;
 
   const TapeInfo current = FTA_TRY(refresh_tape(context.get_catalog(), tape));
-  if (auto conflict = find_conflict(current)) {
-    return TapeFinding{TapeFinding::Kind::catalog_conflict, *conflict, 0, *memory};
-  }
-  const int64_t intact_length = get_intact_length(size, memory, tape);
-  if (!is_lost || current.generation != tape.generation || current.intact_length.value_or(INT64_MAX) <= intact_length) {
-    return TapeFinding{};
-  }
-  return TapeFinding{TapeFinding::Kind::loss,
-                     fmt::format("{} of {} recorded bytes are present", intact_length, tape.end_position),
-                     intact_length};
+  if (auto conflict = find_conflict(current)) return TapeFinding{Kind::catalog_conflict, *conflict, 0, *memory};
+  const bool is_known = current.intact_length.value_or(INT64_MAX) <= finding.intact_length;
+  return is_known || current.generation != tape.generation ? TapeFinding{} : finding;
 }
 
 class LibraryAudit {
@@ -89,7 +118,8 @@ class LibraryAudit {
     ++report.checked_count;
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context_, library_, tape));
     if (finding.kind != TapeFinding::Kind::consistent) {
-      add_violation(finding.kind == TapeFinding::Kind::loss ? "short_tape" : "catalog_conflict", tape, finding.detail);
+      const char* damage = finding.kind == Kind::loss ? "short_tape" : "unreadable_tape";
+      add_violation(finding.kind == Kind::catalog_conflict ? "catalog_conflict" : damage, tape, finding.detail);
       return {};
     }
     return is_deep && tape.live_file_count > 0 && tape.intact_length != 0 ? audit_content(tape) : Status{};
@@ -165,9 +195,13 @@ Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
     if (finding.kind == TapeFinding::Kind::catalog_conflict) {
       return resolve_catalog_conflict(context, tape.tape_id, finding);
     }
-    if (finding.kind == TapeFinding::Kind::consistent) return report_tail(context.get_catalog(), library, tape);
+    if (finding.kind == Kind::inaccessible) spdlog::error("cannot scan tape {}: {}", tape.name, finding.detail);
+    if (finding.kind == Kind::consistent || finding.kind == Kind::inaccessible) {
+      return report_tail(context.get_catalog(), library, tape);
+    }
     spdlog::error("tape {} has lost data: {}", tape.name, finding.detail);
-    FTA_TRY(context.get_catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length}));
+    FTA_TRY(context.get_catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length,
+                                                               finding.kind == Kind::unreadable}));
     return {};
   });
 }

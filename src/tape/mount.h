@@ -30,6 +30,12 @@ struct Mount {
     return {{context.config.cluster_id, order.tape_id, mounted.tape.generation}, end_position};
   }
 
+  // Stores the generation and the end of data that BeginMount returned.
+  Status update_memory() const {
+    const CartridgeMemory memory = make_memory(mounted.tape.end_position);
+    return drive.get_device().read_memory() == memory ? Status{} : drive.get_device().write_memory(memory);
+  }
+
   Status check_not_revoked() const {
     if (revocation.stop_requested()) return make_error(ErrorCode::fenced, "mount {} was revoked", order.mount_id);
     return {};

@@ -9,8 +9,8 @@ namespace fta::tape {
 std::optional<std::string> find_catalog_conflict(const CartridgeMemory& seen, const std::string& cluster_id,
                                                  const catalog::TapeInfo& tape);
 
-// True if the catalog records data of a later generation than the memory's. A mount writes the memory before it writes
-// the tape, so the cartridge is then an old disk's, even if its length and its last trailer match.
+// True if the catalog records data of a later generation than the memory's. A mount writes the memory between its
+// erase and its first write, so the cartridge is then an old disk's, even if its length and its last trailer match.
 bool has_missed_writes(const std::optional<CartridgeMemory>& memory, const catalog::TapeInfo& tape);
 
 // For a tape that cannot be right from `limit` on: the length of the prefix that still holds what was recorded. On an
@@ -24,6 +24,7 @@ struct TapeFinding {
     other_tape,        // The cartridge must not be overwritten, and it does not hold this tape's files.
     loss,              // The data after intact_length is gone.
     unreadable,        // As loss, unless the drive is what corrupts the data.
+    inaccessible,      // A scan cannot read the cartridge's length or its memory, which proves no loss.
   };
   Kind kind = Kind::consistent;
   std::string detail;

@@ -52,6 +52,8 @@ class WriteSession {
         return make_error(ErrorCode::fenced, "the records of tape {} are disputed", mount_.order.tape_name);
       }
       FTA_TRY(discard_tail());
+      FTA_TRY(flush());
+      FTA_TRY(mount_.update_memory());
     }
     if (batch_.end_position > 0) return {};
     FTA_FAULT_POINT("relabel.before_write");
