@@ -12,7 +12,7 @@ namespace fta::catalog {
 // read    serves the tape's recall queue
 // write   appends from the archive queue of the tape's pool
 // erase   discards everything after the recorded end: relabels a reclaimed tape, or removes an unrecorded tail
-// verify  reads every live segment and discards the data
+// verify  reads the requested read-backs, or else every live segment, and discards the data
 // unload  only unloads the tape, which is in the drive
 BOOST_DEFINE_ENUM_CLASS(MountKind, read, write, erase, verify, unload)
 
@@ -61,12 +61,13 @@ struct TapeInfo {
   std::optional<double> last_purge_uptime_s;
   std::optional<double> oldest_delete_uptime_s;
   std::optional<double> tail_since_uptime_s;
+  bool has_read_backs = false;  // Some of its segments must be read before other copies of their files are dropped.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths,
              past_end_positions, end_position, live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes,
              is_scratch, is_full, is_repacking, is_disabled, is_disputed, intact_length, oldest_delete_at_s,
              tail_since_s, retry_at_s, failed_drive_id, verified_at_s, verify_position, first_dead_position,
              repack_position, prefix_delete_at_s, last_purge_at_s, is_retired, last_purge_uptime_s,
-             oldest_delete_uptime_s, tail_since_uptime_s)
+             oldest_delete_uptime_s, tail_since_uptime_s, has_read_backs)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };
@@ -148,8 +149,9 @@ struct EndMount {
   int64_t verify_position = 0;  // Verify mounts: the segments before it were read.
   std::string error;            // If set, the tape is not mounted again for retry_delay_s.
   double retry_delay_s = 0;
+  std::vector<int64_t> read_back_positions;  // Verify mounts: the requested read-backs that found the segment intact.
   FTA_FIELDS(EndMount, mount_id, status, is_tape_full, is_tail_erased, is_verified, verify_position, error,
-             retry_delay_s)
+             retry_delay_s, read_back_positions)
 };
 
 struct ArchiveJob {
@@ -353,7 +355,8 @@ struct ListSegments {
   TapeId tape_id;
   int64_t start_position = 0;
   int limit = 5000;
-  FTA_FIELDS(ListSegments, tape_id, start_position, limit)
+  bool selects_read_backs = false;  // Only those that cause TapeInfo::has_read_backs.
+  FTA_FIELDS(ListSegments, tape_id, start_position, limit, selects_read_backs)
 };
 
 }  // namespace fta::catalog

@@ -16,7 +16,8 @@ constexpr double kMostlyDeadRatio = 2.0 / 3;
 constexpr double kMaxPurgeLagS = 1;
 constexpr double kShortageDeadRatio = 0.1;
 constexpr double kShortagePriority = 0.8;
-constexpr double kWarningMargin = 0.15;  // Of reclaim_deadline_s: the time that an alarm leaves the operator.
+constexpr double kReadBackPriority = 0.15;  // At least; a repack can be waiting for it.
+constexpr double kWarningMargin = 0.15;     // Of reclaim_deadline_s: the time that an alarm leaves the operator.
 constexpr double kOwnStartUrgency = 0.7;
 constexpr double kCachedCycles = 3;
 
@@ -212,7 +213,9 @@ void add_maintenance_demands(const ClusterState& state, const ReclaimPlan& plan,
     const TapeState* tape = state.find_tape(tape_id);
     if (tape == nullptr || !needs_verify(state, *tape)) continue;
     const double overdue_ratio = state.get_age_s(tape->verified_at_s) / state.settings.tape_verify_interval_s - 1;
-    add_demand(MountKind::verify, *tape, std::min(0.1, overdue_ratio / 10), get_live_s(state, *tape));
+    const double priority =
+        tape->has_read_backs ? std::max(kReadBackPriority, plan.max_priority) : std::min(0.1, overdue_ratio / 10);
+    add_demand(MountKind::verify, *tape, priority, get_live_s(state, *tape));
   }
 }
 

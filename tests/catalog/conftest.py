@@ -92,6 +92,15 @@ class Catalog(Session):
             self.require("record_segments", **self.write_jobs(mount))
             self.unmount(mount)
 
+    def confirm_read_backs(self):
+        """Plays the verify mounts that are requested, which find every segment intact, and runs the maintenance."""
+        for (tape_id,) in self.query("SELECT tape_id FROM described_tapes WHERE has_read_backs"):
+            mount = self.mount(tape_id, "verify")
+            segments = self.require("list_segments", tape_id=tape_id, start_position=0, selects_read_backs=True)
+            self.require("end_mount", mount_id=mount["mount_id"], status={}, is_tape_full=False, is_tail_erased=False,
+                         error="", read_back_positions=[segment["position"] for segment in segments])
+        self.maintain()
+
     def build_eviction(self, node_index):
         node = self.buffers[node_index]
         return {"incarnation": node["incarnation"],

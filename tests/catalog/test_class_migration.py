@@ -78,6 +78,7 @@ def test_shared_copy_stays_and_is_renumbered(catalog):
     catalog.evict_all()
     start_migration(catalog, "only-1")
     catalog.maintain()
+    catalog.confirm_read_backs()
     assert get_placement(catalog, "/d/f") == ("only-1", [(1, "L1-000001")])
 
 
@@ -96,9 +97,11 @@ def test_doubtful_copy_does_not_replace_the_others(catalog, damage, repair):
     assert catalog.get_value("SELECT count(*) FROM copied_files") == 1
     catalog.query(damage)
     run_retries(catalog)
+    catalog.confirm_read_backs()
     assert get_placement(catalog, "/d/f") == ("default", [(1, "L0-000001"), (2, "L1-000001")])
     catalog.query(repair)
     run_retries(catalog)
+    catalog.confirm_read_backs()
     assert get_migration_state(catalog) == "finished"
 
 
@@ -164,6 +167,8 @@ def test_file_that_moves_behind_the_scan_is_migrated(catalog):
     catalog.require("sweep_classes", term=catalog.term, limit=2)
     move_entry(catalog, "/d/z", "/d/a")
     move_entry(catalog, "/d/b", "/outside")
+    catalog.maintain()
+    catalog.confirm_read_backs()
     assert (count_mismatched_files(catalog), get_migration_state(catalog)) == (0, "finished")
     assert [get_placement(catalog, path)[0] for path in ("/d/a", "/d/e", "/outside")] == ["only-0", "only-0", "default"]
 

@@ -113,6 +113,7 @@ def test_salvageable_copy_leaves_its_tape_when_the_last_other_tape_fills(catalog
         assert not get_tape(catalog, 1)["is_scratch"]
         catalog.unmount(catalog.mount(tape_id, "write"), is_tape_full=True)
     catalog.maintain()
+    catalog.confirm_read_backs()
     assert get_tape(catalog, 1)["is_scratch"] and list_copy_tapes(catalog, "/0") == ["L1-000001"]
 
 

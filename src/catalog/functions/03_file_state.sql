@@ -14,7 +14,9 @@ FROM replicas;
 CREATE VIEW tape_copies AS
 SELECT segments.*, tape.name tape_name, tape.library_id,
        tape.is_repacking AND position >= tape.repack_position AND NOT is_tape_disputed(tape.tape_id) is_repacking,
-       NOT is_damaged AND coalesce(position + length <= tape.intact_length, true) is_healthy
+       NOT is_damaged AND coalesce(position + length <= tape.intact_length, true) is_healthy,
+       -- Unlike a copy behind an unreadable label or trailer, its bytes were found to be missing.
+       coalesce(position + length > tape.intact_length, false) AND NOT tape.has_salvageable_data is_absent
 FROM segments, LATERAL (SELECT * FROM tapes WHERE has_key(tape_id, segments.tape_id) OFFSET 0) tape;
 
 -- A query evaluates only the columns that it uses, at a fraction of the cost of a function call for each row.
@@ -35,9 +37,10 @@ SELECT *, copy_pool_ids IS NOT NULL is_migrating,  -- See class_migrations.sql.
        (SELECT count(*) > 0 FROM recall_jobs WHERE file_id = files.file_id) has_recall_job
 FROM files;
 
-CREATE FUNCTION count_healthy_copies(id bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+-- True if a copy is healthy, or salvageable and not yet found damaged.
+CREATE FUNCTION may_have_intact_copy(id bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT healthy_copy_count FROM file_conditions WHERE has_key(file_id, id));
+  RETURN EXISTS (SELECT FROM tape_copies WHERE has_key(file_id, id) AND NOT (is_damaged OR is_absent));
 END $$;
 
 -- For a migrating file, whose further copies do not count.
@@ -64,7 +67,7 @@ SELECT *, (SELECT CASE WHEN size = 0 THEN 'none'
                        WHEN is_archived AND has_all_copies
                        THEN CASE WHEN has_replica THEN 'disk_and_tape' ELSE 'tape' END
                        WHEN has_replica THEN 'disk'
-                       WHEN has_replica IS NULL AND count_healthy_copies(file_id) = 0 THEN 'lost' ELSE 'unavailable' END
+                       WHEN has_replica IS NULL AND NOT may_have_intact_copy(file_id) THEN 'lost' ELSE 'unavailable' END
            FROM (SELECT is_on_disk has_replica OFFSET 0) disk) locality
 FROM (SELECT *, CASE WHEN is_migrating THEN has_copies_of_class(file_id)
                      ELSE healthy_copy_count = cardinality(pool_ids) END has_all_copies,
@@ -143,10 +146,14 @@ BEGIN
     FROM (SELECT *, (costs->(tape_id::text))::int cost,
                  (SELECT count(*) > 0 FROM recall_jobs
                   WHERE file_id = copy.file_id AND bypass_index(tape_id) = copy.tape_id
-                        AND bypass_index(position) = copy.position) is_current
+                        AND bypass_index(position) = copy.position) is_current,
+                 CASE WHEN NOT is_healthy
+                      THEN (SELECT cardinality(array_positions(read_error_tape_ids, copy.tape_id)) FROM recall_jobs
+                            WHERE file_id = copy.file_id) END error_count
           FROM tape_copies copy WHERE has_key(file_id, files.file_id)) copies
-    -- Of the copies that are being repacked, the one with the earliest deadline has the highest priority for a drive.
-    ORDER BY NOT is_healthy, is_rerouting AND NOT is_readable_cost(cost),
+    -- Unhealthy copies take turns, because any of them may still be intact. Of the copies that are being repacked, the
+    -- one with the earliest deadline has the highest priority for a drive.
+    ORDER BY NOT is_healthy, (is_rerouting OR NOT is_healthy) AND NOT is_readable_cost(cost), error_count, is_absent,
              CASE WHEN is_repacking AND is_readable_cost(cost)
                   THEN (SELECT oldest_delete_at_s FROM tapes WHERE tape_id = copies.tape_id) END,
              is_current = (is_rerouting AND is_readable_cost(cost)), cost, hashint4(tape_id)

@@ -126,6 +126,7 @@ BEGIN
   WHERE has_any_key(file_id, migrating_ids)
         AND (SELECT job.pool_id <> ALL (pool_ids || final_pool_ids) FROM migrating_files
              WHERE has_key(file_id, job.file_id));
+  UPDATE segments SET is_read_back = NULL WHERE has_any_key(file_id, migrating_ids) AND is_read_back;  -- It can be old.
   PERFORM reconcile_migrating_files(migrating_ids);
 END $$;
 
@@ -162,6 +163,20 @@ BEGIN
   ON CONFLICT DO NOTHING;
 END $$;
 
+-- Precondition: the files are locked. Returns them sorted, less those whose final class has fewer copies, of which one
+-- has not been read back yet. Requests those read-backs.
+CREATE FUNCTION exclude_unread_files(file_ids bigint[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE unread record;
+BEGIN
+  SELECT array_agg(file_id) file_ids, array_agg(tape_id) tape_ids INTO unread
+  FROM migrating_files file, LATERAL (SELECT tape_id, copy_number FROM segments
+                                      WHERE file_id = file.file_id AND is_read_back IS NOT TRUE OFFSET 0) copy
+  WHERE file_id = ANY (file_ids) AND cardinality(final_pool_ids) < cardinality(pool_ids)
+        AND copy_pool_ids[copy_number] = ANY (final_pool_ids);
+  PERFORM request_read_backs(unread.file_ids, unread.tape_ids);
+  RETURN ARRAY(SELECT unnest(file_ids) EXCEPT SELECT unnest(unread.file_ids) ORDER BY 1);
+END $$;
+
 -- Gives up to row_limit files their final class: renumbers the copies in its pools, and drops the others.
 CREATE FUNCTION switch_copied_files(row_limit int) RETURNS int LANGUAGE plpgsql AS $$
 DECLARE
@@ -174,7 +189,7 @@ BEGIN
   -- The locks also order the switch with the report of a lost tape.
   PERFORM lock_tapes(ARRAY(SELECT coalesce(tape_id, detached_tape_id) FROM segments WHERE file_id = ANY (file_ids)));
   DELETE FROM copied_files WHERE file_id = ANY (queued_ids);
-  file_ids := list_copied_files(file_ids);
+  file_ids := exclude_unread_files(list_copied_files(file_ids));
   UPDATE class_migrations migration
   SET migrated_files = migrated_files + file_count, migrated_bytes = migrated_bytes + byte_count
   FROM (SELECT migration_id, count(*) file_count, sum(size) byte_count FROM files WHERE file_id = ANY (file_ids)
@@ -187,7 +202,8 @@ BEGIN
   -- An update could violate the primary key halfway. A copy to drop gets a null number.
   WITH removed AS (DELETE FROM segments WHERE has_any_key(file_id, file_ids)
                    RETURNING segments segment, file_id id, coalesce(tape_id, detached_tape_id) owner_id)
-  SELECT array_agg(jsonb_populate_record(segment, jsonb_build_object('copy_number', array_position(
+  SELECT array_agg(jsonb_populate_record(segment, jsonb_build_object('is_read_back', NULL,
+                                                                     'copy_number', array_position(
            (SELECT pool_ids FROM file_conditions WHERE has_key(file_id, id)),
            (SELECT pool_id FROM tapes WHERE has_key(tape_id, owner_id))))))
   INTO renumbered FROM removed;

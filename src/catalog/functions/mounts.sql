@@ -154,6 +154,7 @@ BEGIN
                    failed_drive_id = CASE WHEN has_failed THEN mount.drive_id END
   WHERE has_key(tape_id, mount.tape_id) AND mount.kind <> 'unload';
   IF mount.kind = 'read' THEN PERFORM invalidate_min_file_bytes(mount.tape_id); END IF;
+  PERFORM confirm_read_backs(mount.tape_id, select_ids(request, '$.read_back_positions[*]'));
   PERFORM store_drive_status(request->'status');
   IF (request->'is_tape_full')::boolean THEN PERFORM resume_salvage_sweeps(); END IF;
   RETURN '{}';

@@ -12,6 +12,12 @@ DECLARE
   id int := request->>'tape_id';
   start_position bigint := request->>'start_position';
 BEGIN
+  IF request @> '{"selects_read_backs": true}' THEN
+    RETURN to_jsonb(ARRAY(SELECT description FROM described_segments
+                          WHERE bypass_index(tape_id) = id AND position >= start_position AND NOT is_read_back
+                                AND NOT is_damaged
+                          ORDER BY position LIMIT (request->>'limit')::int));
+  END IF;
   RETURN to_jsonb(ARRAY(SELECT description FROM described_segments WHERE tape_id = id AND position >= start_position
                         ORDER BY position LIMIT (request->>'limit')::int));
 END $$;

@@ -12,10 +12,10 @@ END $$;
 
 -- Precondition: the files are locked. Takes lost segments off their tape, so that their space can take their rewrites.
 -- If a segment's bytes are absent, its file must be on disk or have a healthy copy that can be read now. Otherwise the
--- file must be on disk, and survive the loss of one node without the segment. A healthy copy suffices for that case too
--- once the pool has no space, because the rewrites that wait for it can fill the buffer's repack space. While the pool
--- has a scratch tape, the segments of a tape that is being emptied stay until they are replaced, as a last resort for
--- reads.
+-- file must be on disk, and survive the loss of one node without the segment. A copy that has been read back suffices
+-- for that case once the pool has no space, because the rewrites that wait for it can fill the buffer's repack space.
+-- While the pool has a scratch tape, the segments of a tape that is being emptied stay until they are replaced, as a
+-- last resort for reads.
 CREATE FUNCTION detach_lost_segments(tape tapes, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   needs_replica boolean;
@@ -29,6 +29,10 @@ BEGIN
   needs_replica := tape.has_salvageable_data
                    AND EXISTS (SELECT FROM tapes
                                WHERE pool_id = tape.pool_id AND NOT (is_full OR is_repacking OR is_disabled));
+  IF tape.has_salvageable_data AND NOT needs_replica THEN
+    PERFORM request_read_backs(array_agg(file_id), array_agg(tape_id)) FROM tape_copies
+    WHERE file_id = ANY (file_ids) AND is_healthy;
+  END IF;
   WITH updated AS (
     UPDATE segments SET tape_id = NULL, detached_tape_id = tape_id, is_damaged = true
     WHERE file_id = ANY (file_ids) AND bypass_index(tape_id) = tape.tape_id AND position + length > tape.intact_length
@@ -37,6 +41,7 @@ BEGIN
                       AND NOT (tape.has_salvageable_data AND needs_copy(file_id, node_id)))
                OR (NOT needs_replica AND (SELECT count(*) > 0 FROM tape_copies
                                           WHERE file_id = segments.file_id AND is_healthy
+                                                AND (is_read_back OR NOT tape.has_salvageable_data)
                                                 AND is_readable_cost(get_read_cost(tape_id)))))
     RETURNING file_id, position, (SELECT size FROM files WHERE file_id = segments.file_id))
   SELECT array_agg(file_id) file_ids, array_agg(tape.tape_id) tape_ids, array_agg(position) positions,

@@ -1,0 +1,14 @@
+# X32: files stayed `LOST` although a copy was intact
+
+**Found by** independent black-box tests, run by a model.
+
+**Symptom.** One tape was missing, and the other copy had two transient read errors or a damaged label. Every recall
+went to the missing tape.
+
+**Cause.** With no healthy copy, `queue_recalls` preferred the tape that was being repacked, which is the missing one.
+
+**Fix.** Unhealthy copies are ordered by their errors in this recall, and then with absent bytes last, so each gets its
+turn. A file with an untried copy behind an unreadable label is `UNAVAILABLE`, not `LOST`. One whose every copy has
+failed is still `LOST` until a retry succeeds, because nothing shows that a copy is intact before it is read.
+
+**Test.** Both tests of `tests/catalog/test_unhealthy_copies.py`.
