@@ -28,12 +28,6 @@ BEGIN
   RETURN ARRAY(SELECT DISTINCT file_id FROM disputed_files WHERE file_id = ANY (file_ids));
 END $$;
 
--- See TapeInfo in tape_operations.h. The expression selects the partial index.
-CREATE VIEW described_tapes AS
-SELECT *, (SELECT true FROM segments WHERE tape_id + 0 = tapes.tape_id AND NOT is_read_back AND NOT is_damaged
-           LIMIT 1) IS NOT NULL has_read_backs
-FROM tapes, select_tape_dispute(tape_id);
-
 CREATE FUNCTION record_dispute_change() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO changed_tapes SELECT DISTINCT tape_id FROM changed_rows;

@@ -10,6 +10,12 @@ CREATE VIEW located_replicas AS
 SELECT *, node_id <> ALL (ARRAY(SELECT node_id FROM nodes WHERE NOT (is_alive AND is_ready))) is_available
 FROM replicas;
 
+-- See TapeInfo in tape_operations.h. The expression selects the partial index.
+CREATE VIEW described_tapes AS
+SELECT *, (SELECT true FROM segments WHERE bypass_index(tape_id) = tapes.tape_id AND NOT is_read_back AND NOT is_damaged
+           LIMIT 1) IS NOT NULL has_read_backs
+FROM tapes, select_tape_dispute(tape_id);
+
 -- The segments that are not detached. OFFSET 0 keeps the tape lookup a parameterized index scan.
 CREATE VIEW tape_copies AS
 SELECT segments.*, tape.name tape_name, tape.library_id,
