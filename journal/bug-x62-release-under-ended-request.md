@@ -7,6 +7,8 @@ pin, and the file was evicted.
 
 **Cause.** An id without a row was taken for the placeholder that `gfal-evict` sends.
 
-**Fix.** Only a string that cannot be an id is a placeholder. An unknown id of 32 hexadecimal digits gets 404.
+**Fix.** Only a string that cannot be an id is a placeholder. An unknown id of 32 hexadecimal digits releases nothing:
+the answer is 200, with each path under `failed`. A first version answered 404, which would have failed cleanup scripts that
+worked before.
 
 **Test.** `test_release_under_an_ended_request_keeps_other_pins` in `tests/system/test_cli_outcomes.py`.

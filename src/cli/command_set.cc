@@ -10,6 +10,7 @@ namespace fta::cli {
 namespace {
 
 constexpr double kDefaultTimeoutS = 20;  // Outlasts a catalog failover.
+constexpr double kMinAttemptTimeoutS = 5;
 
 std::string get_environment(const char* name) {
   const char* value = std::getenv(name);
@@ -49,6 +50,8 @@ CLI::App& CommandSet::add_command(CLI::App& parent, std::string name, std::strin
   return add_local_command(parent, std::move(name), std::move(description), [this, run = std::move(run)]() -> Status {
     client::ClientOptions options = FTA_TRY(mark_as_local(find_cluster()));
     options.timeout_s = timeout_s_.value_or(kDefaultTimeoutS);
+    if (timeout_s_ > 0)
+      options.attempt_timeout_s = std::clamp(*timeout_s_, kMinAttemptTimeoutS, options.attempt_timeout_s);
     client::Client client(std::move(options));
     return run({client, is_json_, timeout_s_});
   });

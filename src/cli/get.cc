@@ -29,8 +29,8 @@ Status set_modification_time(const File& file, double time_s) {
 Result<bool> has_local_copy(client::Client& client, const fs::path& local_path, const RemoteFile& remote) {
   std::error_code ignored;
   const fs::file_status status = fs::status(local_path, ignored);
-  if (!fs::exists(status)) return false;
-  // The final rename would replace a device or a pipe.
+  if (!fs::exists(fs::symlink_status(local_path, ignored))) return false;
+  // The final rename would replace a device, a pipe or a dangling link.
   if (!fs::is_regular_file(status)) {
     return make_error(ErrorCode::invalid_argument, "{} exists and is not a regular file", local_path.string());
   }
@@ -39,11 +39,21 @@ Result<bool> has_local_copy(client::Client& client, const fs::path& local_path, 
   return has_same_content(FTA_TRY(client.get_entry(remote.path)), *file);
 }
 
-Status download_file(client::Client& client, const RemoteFile& remote, const fs::path& local_path,
+Status download_file(client::Client& client, const RemoteFile& remote, const fs::path& destination,
                      const client::CallOptions& options, const std::function<void(int64_t)>& set_offset) {
+  // Like cp, this replaces the target of a link, and keeps the permissions of the previous file.
+  std::error_code error;
+  const fs::file_status previous = fs::status(destination, error);
+  const fs::path local_path = fs::is_symlink(destination, error) ? fs::canonical(destination, error) : destination;
+  if (local_path.empty())
+    return make_error(ErrorCode::invalid_argument, "{}: {}", destination.string(), error.message());
   // File ids name immutable content, so what an earlier command left under this name is a prefix of the same bytes.
   const fs::path partial_path = get_partial_path(local_path, remote.file_id.value);
   const File file = FTA_TRY(open_partial_file(partial_path, local_path));
+  if (fs::exists(previous)) {
+    fs::permissions(partial_path,
+                    (previous.permissions() & fs::perms::all) | fs::perms::owner_read | fs::perms::owner_write, error);
+  }
   int64_t written_bytes = FTA_TRY(mark_as_local(file.get_size()));
   // At least the last byte comes from the server, which confirms that the file still exists.
   client::Download download{.path = remote.path,

@@ -12,15 +12,28 @@
 namespace fta::cli {
 namespace {
 
-// Drops the paths that lie below another one, which are deleted with it.
-void remove_nested_paths(std::vector<std::string>& paths) {
+// Drops the paths that are deleted with another one above them, unless the archive refuses that one.
+Status remove_nested_paths(client::Client& client, std::vector<std::string>& paths) {
   const std::set<std::string, std::less<>> all_paths(paths.begin(), paths.end());
-  std::erase_if(paths, [&](std::string_view path) {
+  std::map<std::string, bool> is_deletable;
+  const auto is_covered = [&](std::string_view path) -> Result<bool> {
     while (!(path = path.substr(0, path.rfind('/'))).empty()) {
-      if (all_paths.contains(path)) return true;
+      if (!all_paths.contains(path)) continue;
+      const auto [ancestor, is_new] = is_deletable.try_emplace(std::string(path));
+      if (is_new) {
+        const auto entry = client.call<catalog::Entry>(kCheckDeleteTarget, catalog::CheckDelete{ancestor->first});
+        if (!entry && entry.error().is_retryable()) return tl::unexpected(entry.error());
+        ancestor->second = entry || entry.error().code == ErrorCode::not_found;
+      }
+      if (ancestor->second) return true;
     }
     return false;
-  });
+  };
+  paths.clear();
+  for (const std::string& path : all_paths) {
+    if (!FTA_TRY(is_covered(path))) paths.push_back(path);
+  }
+  return {};
 }
 
 // Calls `visit` for the entry at each path that the archive and the options allow to delete, and reports the others.
@@ -104,7 +117,7 @@ Status remove_entries(const Session& session, const RemoveOptions& options) {
   std::vector<std::string> paths = FTA_TRY(read_path_list(session.client, options.list_file));
   paths.insert(paths.end(), options.paths.begin(), options.paths.end());
   sort_and_deduplicate(paths);
-  if (options.is_recursive) remove_nested_paths(paths);
+  if (options.is_recursive) FTA_TRY(remove_nested_paths(session.client, paths));
   if (options.is_dry_run) return preview_removal(session, paths, options);
   if (options.is_recursive && !options.is_confirmed && isatty(STDIN_FILENO) != 0) {
     FTA_TRY(preview_removal(session, paths, options));

@@ -114,7 +114,7 @@ Status wait_for_recalls(const Session& session, const std::vector<std::string>& 
       }
       FTA_TRY(report_failures(session.client, failed_files, progress, online_paths));
       if (!online_paths.empty()) FTA_TRY(on_online(request_id, online_paths));
-      request = finished_paths.size() >= files.size() ? finished_paths_by_request.erase(request) : std::next(request);
+      request = waiting_paths.contains(request_id) ? std::next(request) : finished_paths_by_request.erase(request);
     }
     reporter.report_wait(waiting_paths);
     return finished_paths_by_request.empty();
@@ -170,10 +170,10 @@ Status release_files(const Session& session, const StageOptions& options) {
   if (paths.empty()) FTA_TRY(outcome);
   const ReleaseOutcome release = FTA_TRY(session.client.try_release_files(options.request_id, paths));
   Progress progress(std::ssize(paths), 0);
+  const bool has_request_file = !options.request_id.empty() && release.failed.size() < paths.size();
   for (const PathFailure& failure : release.failed) {
     // A request need not have every file of a directory.
-    if (failure.code == ErrorCode::not_found && !options.request_id.empty() && expanded_paths.contains(failure.path))
-      continue;
+    if (failure.code == ErrorCode::not_found && has_request_file && expanded_paths.contains(failure.path)) continue;
     progress.add_failure(failure.path, {failure.code, failure.error});
   }
   if (Status status = progress.report_outcome(); !status) outcome = status;

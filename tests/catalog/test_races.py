@@ -6,10 +6,13 @@ import time
 import pytest
 
 
-def run_overlapping(catalog, first, second):
-    """Each argument is (function, request). Returns both responses. Fails unless `second` waits for `first`."""
+def run_overlapping(catalog, first, second, preceding=None):
+    """Each argument is (function, request). Returns both responses. Fails unless `second` waits for `first`.
+    `preceding` runs before `first`, in its transaction."""
     first_session, second_session = catalog.open_session(), catalog.open_session()
     first_session.query("BEGIN")
+    if preceding:
+        first_session.require(preceding[0], **preceding[1])
     first_response = first_session.call(first[0], **first[1])
     with concurrent.futures.ThreadPoolExecutor() as executor:
         second_response = executor.submit(second_session.call, second[0], **second[1])
@@ -211,3 +214,11 @@ def test_long_bulk_delete_postpones_no_short_one_and_the_purge_for_a_minute(cata
     catalog.query("UPDATE purge_queue SET deleted_at_s = deleted_at_s - 60")
     assert catalog.require("purge_deleted", term=catalog.term, limit=10)["item_count"] == 1
     session.query("COMMIT")
+
+
+def test_stage_follows_a_replacement_that_it_waits_for(catalog):
+    catalog.put("/f")
+    stage = catalog.build_stage("/f")
+    run_overlapping(catalog, ("purge_deleted", {"term": catalog.term, "limit": 10}), ("stage_files", stage),
+                    preceding=("commit_upload", catalog.begin_upload("/f")))
+    assert catalog.get_stage_states(stage["request_id"]) == {"/f": "completed"}

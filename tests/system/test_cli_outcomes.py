@@ -146,10 +146,39 @@ def test_release_under_an_ended_request_keeps_other_pins(shared_cluster, directo
     shared_cluster.run_fta("release", "--request", ended_id)
     response = shared_cluster.post_paths(f"/api/v1/release/{ended_id}", paths)
     assert count_pins(shared_cluster, other_id) == 1
-    check_problem(response, 404, ended_id)
+    assert [item["code"] for item in get_json(response)["failed"]] == ["not_found"]
+    assert shared_cluster.run_fta("release", "--request", ended_id, directory, check=False).returncode == 1
 
 
 def test_audit_leaves_a_paused_gateway(cluster):
     cluster.pause("buffer-0")
     environment = {"FTA_ENDPOINT": cluster.endpoints[0], "BEARER_TOKEN": cluster.admin_token}
     assert run_fta("audit", "--timeout", "1s", env=environment, check=False, timeout_s=30).returncode == 75
+
+
+def test_get_writes_through_a_link_and_keeps_the_mode(shared_cluster, directory, tmp_path):
+    path, = write_files(shared_cluster, directory, "file")
+    (tmp_path / "target").touch(0o600)
+    (tmp_path / "link").symlink_to("target")
+    shared_cluster.run_fta("get", path, tmp_path / "link")
+    assert (tmp_path / "link").is_symlink() and (tmp_path / "target").read_bytes() == b"content"
+    assert (tmp_path / "target").stat().st_mode & 0o777 == 0o600
+
+
+def test_stage_ends_for_a_request_with_two_spellings(shared_cluster, directory):
+    write_files(shared_cluster, directory, "a b")
+    body = {"files": [{"path": f"{directory}/{name}"} for name in ("a b", "a%20b")]}
+    request_id = get_json(shared_cluster.request("POST", "/api/v1/stage", json=body), 201)["requestId"]
+    shared_cluster.run_fta("stage", "--request", request_id, "--timeout", "20s")
+
+
+def test_remove_deletes_a_path_below_a_refused_one(shared_cluster, directory):
+    write_files(shared_cluster, directory, "kept", "own/file")
+    token = shared_cluster.create_token("user", f"storage.modify:{directory}/own")
+    assert run_as_user(shared_cluster, token, "rm", "-ry", directory, f"{directory}/own", check=False).returncode == 1
+    assert list_names(shared_cluster, directory) == ["kept"]
+
+
+def test_timeout_bounds_each_attempt(cluster):
+    cluster.kill(*cluster.get_node_names("catalog"))
+    assert cluster.run_fta("rm", "/file", "--timeout", "1s", check=False, timeout_s=28).returncode == 75

@@ -58,3 +58,10 @@ def test_extraction_of_a_damaged_copy_is_not_retryable(shared_cluster, directory
     flip_bit(tape_path, position + 1_500_000)
     result = shared_cluster.run_fta("deleted-files", delete["delete_id"], "--extract", tmp_path, check=False)
     assert result.returncode == 1 and "damaged" in result.stderr
+
+
+def test_dump_keeps_a_file_that_is_named_like_a_temporary_one(shared_cluster, directory, tmp_path):
+    tape_path, position = archive_file(shared_cluster, directory, b"content")
+    (tmp_path / f".fta-{position}.partial").write_bytes(b"extracted before")
+    run_fta("tape", "dump", tape_path, directory, "--extract", tmp_path)
+    assert list_contents(tmp_path) == [b"content", b"extracted before"]

@@ -250,17 +250,22 @@ def test_repeated_pull_succeeds_after_the_source_is_gone(site, peer, directory, 
     check_problem(response, 400, "Idempotency-Key")
 
 
+@contextlib.contextmanager
+def cancel_copy_at(site, fault_point, path, **headers):
+    """Closes a COPY's connection while it is paused. It continues after the block, which then waits for its end."""
+    with site.arm_fault_point(fault_point, "pause", node_names=["buffer-0"]) as point:
+        with contextlib.closing(http.client.HTTPConnection(site.endpoints[0].removeprefix("http://"))) as connection:
+            connection.request("COPY", path, headers={"Authorization": f"Bearer {site.admin_token}", **headers})
+            point.wait_until_reached()
+        yield
+    wait_until(lambda: any((line["method"], line.get("path")) == ("COPY", path) for line in site.read_access_log()))
+
+
 @pytest.mark.parametrize("content", [b"", b"content"])
 def test_pull_that_is_cancelled_before_its_commit_stores_nothing(site, peer, directory, content):
     peer.responses = {"/file": (200, {"Digest": f"adler32={zlib.adler32(content):08x}"}, content)}
-    with site.arm_fault_point("write.before_commit", "pause", node_names=["buffer-0"]) as point:
-        with contextlib.closing(http.client.HTTPConnection(site.endpoints[0].removeprefix("http://"))) as connection:
-            connection.request("COPY", directory, headers={"Authorization": f"Bearer {site.admin_token}",
-                                                           "Source": peer.url + "/file"})
-            point.wait_until_reached()
+    with cancel_copy_at(site, "write.before_commit", directory, Source=peer.url + "/file"):
         site.write_file(directory, b"newer", endpoint=1)
-    wait_until(lambda: any((line["method"], line.get("path")) == ("COPY", directory)
-                           for line in site.read_access_log()))
     assert site.read_file(directory) == b"newer"
 
 
@@ -283,3 +288,10 @@ def test_push_fails_if_success_comes_with_100_continue(make_cluster):
         cluster.write_file("/file", b"content")
         threading.Thread(target=serve_requests, daemon=True).start()
         assert "before it received" in copy(cluster, "/file", Destination=f"http://{host}/file", **UNVERIFIED)
+
+
+def test_push_that_is_cancelled_before_its_last_block_is_not_delivered(site, xrootd_url, directory):
+    site.write_file(directory, b"content")
+    with cancel_copy_at(site, "read.before_confirm", directory, Destination=xrootd_url + directory):
+        pass
+    assert requests.get(xrootd_url + directory).content != b"content"

@@ -75,6 +75,23 @@ BEGIN
                  hashint4(tape_id)) chosen;
 END $$;
 
+-- Returns the entry id of each path, and locks the files among them. A file that is replaced during the wait for its
+-- lock may be gone afterwards, so its path is resolved again.
+CREATE FUNCTION lock_path_files(paths text[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE
+  entry_ids bigint[];
+  previous_ids bigint[];
+BEGIN
+  LOOP
+    entry_ids := resolve_paths(paths);
+    EXIT WHEN entry_ids = previous_ids;
+    EXIT WHEN cardinality(lock_files(entry_ids))
+              = (SELECT count(DISTINCT id) FROM unnest(entry_ids) id WHERE is_file_id(id));
+    previous_ids := entry_ids;
+  END LOOP;
+  RETURN entry_ids;
+END $$;
+
 -- Precondition: the files are locked. Gives the members that the request has already the spellings of `targets`, and
 -- their pin lifetimes if these are longer.
 CREATE FUNCTION merge_stage_targets(id uuid, targets jsonb) RETURNS void LANGUAGE plpgsql AS $$
@@ -104,7 +121,7 @@ DECLARE
   file_count bigint := request->>'request_file_count';
   account text := select_pin_account(owner, file_count);
   paths jsonb := jsonb_path_query_array(request, '$.files[*].path');
-  entry_ids bigint[] := resolve_paths(to_text_array(paths));
+  entry_ids bigint[];
   waiting_ids bigint[];
   is_new boolean;
 BEGIN
@@ -113,7 +130,7 @@ BEGIN
   PERFORM FROM stage_requests WHERE request_id = id FOR KEY SHARE;
   IF NOT FOUND THEN RAISE serialization_failure USING MESSAGE = 'the stage request was removed'; END IF;
   IF check_stage_request(request) IS NOT NULL THEN RETURN check_stage_request(request); END IF;
-  PERFORM lock_files(entry_ids);
+  entry_ids := lock_path_files(to_text_array(paths));
   IF (request->'restarts_finished')::boolean THEN
     DELETE FROM stage_files WHERE request_id = id AND path_key = ANY (get_path_keys(paths)) AND file_id IS NULL;
   ELSIF NOT is_new THEN
@@ -213,12 +230,14 @@ END $$;
 
 CREATE FUNCTION release_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
+  refusal jsonb := check_stage_request(request, true);
   entry_ids bigint[];
   file_ids bigint[];
   eviction_count bigint;
 BEGIN
   IF get_request_id(request) IS NOT NULL THEN
-    RETURN coalesce(check_stage_request(request), release_request_files(get_request_id(request), request->'paths'));
+    IF refusal->>'error_code' <> 'not_found' THEN RETURN refusal; END IF;
+    RETURN release_request_files(get_request_id(request), request->'paths');
   END IF;
   entry_ids := resolve_paths(to_text_array(request->'paths'));
   file_ids := lock_files(entry_ids);
