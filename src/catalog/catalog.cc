@@ -18,7 +18,8 @@ UserScope::~UserScope() { current_user = std::move(previous_user_); }
 std::string UserScope::get_current_user() { return current_user; }
 
 Catalog::Catalog(const ClusterConfig& config, CatalogOptions options)
-    : transport_(std::make_unique<Transport>(config, std::move(options))),
+    : on_request_commit_(options.on_request_commit),
+      transport_(std::make_unique<Transport>(config, std::move(options))),
       default_timeout_s_(config.settings.catalog_wait_s) {}
 
 Catalog::~Catalog() = default;

@@ -22,7 +22,9 @@ struct CatalogOptions {
   // Called when the catalog is another cluster's, is behind seen_position, or has been halted. Calls then fail with
   // `halted`.
   std::function<void(const Error&)> on_halt;
-  bool waits_for_backup = true;  // False only for a backup node's check before it streams.
+  bool waits_for_backup = true;  // False only for the calls that must work before any backup node streams.
+  // Called by Catalog::call, before it returns the success of an operation that a user or an operator has requested.
+  std::function<void()> on_request_commit;
 };
 
 // While it exists, the calling thread's calls are charged to the fair share of `user`. Other calls are the cluster's
@@ -54,6 +56,9 @@ class Catalog {
   Result<typename Operation::Response> call(const Operation& operation, std::optional<double> timeout_s = {}) {
     const json::value response = FTA_TRY(call_function(Operation::kFunction, Operation::kLane, format_json(operation),
                                                        timeout_s, get_durability<Operation>()));
+    if constexpr (requires { operation.identity; }) {
+      if (on_request_commit_) on_request_commit_();
+    }
     return from_json<typename Operation::Response>(response);
   }
 
@@ -75,6 +80,7 @@ class Catalog {
   void shut_down();
 
  private:
+  const std::function<void()> on_request_commit_;
   const std::unique_ptr<Transport> transport_;
   const double default_timeout_s_;
 };

@@ -17,6 +17,7 @@ namespace {
 
 constexpr const char* kNodeStateFile = "node.json";
 constexpr double kLookUpTimeoutS = 2;
+constexpr double kSaveTimeoutS = 2;  // A hung disk must not withhold the answer to a request that has committed.
 constexpr double kRefreshRetryDelayS = 0.01;
 constexpr double kMaxIdleTimeAgeS = 2;  // A report in which only the drives' idle time has grown is sent this often.
 constexpr double kMaxReportAgeS = 30;   // Repairs a report that a delayed call has overwritten.
@@ -73,7 +74,11 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   self->role_ = node.role;
   self->state_path_ = directory / kNodeStateFile;
   const CatalogPosition position = FTA_TRY(read_position(config, node));
-  self->catalog_ = std::make_unique<Catalog>(config, CatalogOptions{node.name, position, exit_with_alarm});
+  self->catalog_ = std::make_unique<Catalog>(
+      config, CatalogOptions{.node_name = node.name,
+                             .seen_position = position,
+                             .on_halt = exit_with_alarm,
+                             .on_request_commit = std::bind_front(&Membership::wait_for_position_save, self.get())});
 
   const RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain,
                              generate_random_id()};
@@ -89,8 +94,7 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
                self->get_incarnation());
 
   // A separate thread, so that a slow disk cannot delay the heartbeat.
-  self->threads_.push_back(
-      run_periodically(interval_s, [membership = self.get()](const auto&) { membership->save_position(); }));
+  self->threads_.emplace_back(std::bind_front(&Membership::run_position_saves, self.get(), interval_s));
   return self;
 }
 
@@ -179,6 +183,28 @@ Result<HeartbeatAnswer> Membership::deliver_report(const NodeReport& report) {
   if (!answer.needs_report) delivered_report_ = report;
   delivered_at_s_ = get_monotonic_s();
   return answer;
+}
+
+void Membership::run_position_saves(double interval_s, const std::stop_token& stop) {
+  std::unique_lock lock(save_mutex_);
+  while (!stop.stop_requested()) {
+    save_changed_.wait_for(lock, stop, Seconds(interval_s),
+                           [&] { return requested_save_count_ > completed_save_count_; });
+    const int64_t request_count = requested_save_count_;
+    lock.unlock();
+    save_position();
+    lock.lock();
+    completed_save_count_ = request_count;
+    save_changed_.notify_all();
+  }
+}
+
+// R7: a client sees no commit that this node would not miss in an older catalog. Concurrent calls share one write.
+void Membership::wait_for_position_save() {
+  std::unique_lock lock(save_mutex_);
+  const int64_t request_count = ++requested_save_count_;
+  save_changed_.notify_all();
+  save_changed_.wait_for(lock, Seconds(kSaveTimeoutS), [&] { return completed_save_count_ >= request_count; });
 }
 
 // A failure, as on a full disk, only leaves an older position, so the node goes on.

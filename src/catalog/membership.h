@@ -1,6 +1,7 @@
 // One process's membership of the cluster: its catalog client, incarnation, lease and view of the other nodes.
 #pragma once
 
+#include <condition_variable>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -84,6 +85,8 @@ class Membership {
   void send_heartbeat();
   Result<HeartbeatAnswer> deliver_report(const NodeReport& report);
   void save_position();
+  void run_position_saves(double interval_s, const std::stop_token& stop);
+  void wait_for_position_save();
   void subscribe_to_wake_ups();
   void start_heartbeats(double interval_s);
   void start_following_nodes(const Settings& settings);
@@ -98,6 +101,10 @@ class Membership {
   std::atomic<bool> has_save_failed_ = false;
   std::filesystem::path state_path_;
   std::string saved_state_;
+  std::mutex save_mutex_;
+  std::condition_variable_any save_changed_;
+  int64_t requested_save_count_ = 0;
+  int64_t completed_save_count_ = 0;
   File directory_lock_;
   WakeUps wake_ups_;
   std::unique_ptr<Catalog> catalog_;

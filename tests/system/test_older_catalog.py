@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 
@@ -101,3 +102,15 @@ def test_acceptance_needs_every_disk_that_the_catalog_records(cluster):
         with unmount(cluster.directory, name, has_mount_point=True):
             result = cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog", check=False)
         assert result.returncode != 0 and f"{name} has no" in result.stderr
+
+
+@pytest.mark.settings(heartbeat_interval_s=5, lease_timeout_s=30)
+def test_node_that_crashes_just_after_a_delete_halts_a_catalog_without_it(cluster):
+    cluster.evict(list(write_files(cluster, "/older", 1)))
+    end_backup(cluster)
+    pids = [node["pid"] for node in cluster.get_nodes() if node["pid"]]
+    assert cluster.delete("/older/0").status_code == 204
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    restore_backup(cluster)
+    assert "older than" in cluster.run_fta("cluster", "up", check=False).stderr
