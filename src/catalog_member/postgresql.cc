@@ -13,6 +13,7 @@
 #include "catalog_member/wal_directory.h"
 #include "common/clock.h"
 #include "common/process.h"
+#include "common/random.h"
 
 namespace fta::catalog_member {
 namespace {
@@ -91,6 +92,15 @@ Status Postgresql::check_version() {
 
 Status Postgresql::prepare_directory() const {
   for (const char* name : {"etcd", "bin", "patroni.yml", "promote.curl", "pgpass"}) FTA_TRY(directory_.remove(name));
+  // Only an operator removes the data directory, as for a restore. Nothing of that copy may then count in an election.
+  if (!directory_.contains(kDataDirectory)) {
+    if (directory_.contains(kFallbackDirectory)) {
+      const std::string name = "postgresql.superseded-" + generate_random_id();
+      spdlog::warn("{} was removed, so the fallback copy is not used; it is now {}", kDataDirectory, name);
+      FTA_TRY(rename_file(directory_.get_path(kFallbackDirectory), directory_.get_path(name)));
+    }
+    FTA_TRY(end_change());
+  }
   if (is_new()) FTA_TRY(forget_previous_copy());
   return directory_.write("peer.pgpass", fmt::format("*:*:*:postgres:{}\n", members_.get_secrets().superuser_password));
 }
@@ -149,7 +159,12 @@ Status Postgresql::initialize_data_directory() {
 Status Postgresql::discard_data() {
   FTA_TRY(begin_change());
   FTA_TRY(directory_.remove(kSharedWalDirectory));
-  return directory_.remove(kDataDirectory);
+  FTA_TRY(create_synced_directories(get_data_path()));  // It stays: see prepare_directory.
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(get_data_path(), error), end; entry != end; entry.increment(error)) {
+    FTA_TRY(directory_.remove(make_data_path(entry->path().filename().native())));
+  }
+  return error ? make_error(ErrorCode::io_error, "list {}: {}", get_data_path(), error.message()) : Status();
 }
 
 Status Postgresql::begin_change() {

@@ -9,6 +9,21 @@ namespace fta::launcher {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// The member then starts from the inventory's list, as an empty one does. Its term stays, so that no timeline repeats.
+Status forget_member_list(const fs::path& member_directory) {
+  const fs::path path = member_directory / "election.json";
+  Result<json::value> file = read_file(path).and_then([](const std::string& text) { return parse_json(text); });
+  std::error_code ignored;
+  json::value* state = file ? file->find_pointer("/state", ignored) : nullptr;
+  if (state == nullptr || !state->is_object()) return {};  // The member ignores such a file.
+  state->get_object().erase("members");
+  return replace_file(path, format_json(*file));
+}
+
+}  // namespace
+
 Status restore_catalog(const fs::path& directory, const std::string& name,
                        const std::vector<fs::path>& backup_directories) {
   const File lock = FTA_TRY(Host::lock(directory));
@@ -29,6 +44,7 @@ Status restore_catalog(const fs::path& directory, const std::string& name,
   FTA_TRY(run_child({FTA_TRY(find_program("sync")), "--file-system", staging}));
   FTA_TRY(remove_file(fs::path(node.data_directory) / catalog_member::Postgresql::kChangeMarker));
   fs::remove_all(fs::path(node.data_directory) / catalog_member::Postgresql::kFallbackDirectory);
+  FTA_TRY(forget_member_list(node.data_directory));
   FTA_TRY(rename_file(staging, destination));
   fmt::print("Restored {} from {}. It replays the WAL when it starts.\n", name, base.string());
   return sync_directory(node.data_directory);

@@ -1,0 +1,53 @@
+"""The files that the documented restore leaves on the members neither block nor override it."""
+
+import json
+import shutil
+
+import pytest
+
+from backup_harness import restore_catalog
+from catalog_harness import MEMBERS
+from inventory_harness import FULL_HOST, Inventory
+
+MEMBER_HOST = 'nodes = [{role = "catalog"}]'
+
+
+def test_restored_member_forgets_members_that_were_lost_with_their_machines(make_cluster):
+    inventory = Inventory(make_cluster, 103, backup_nodes=1, start_timeout_s=60)
+    inventory.entries = {0: FULL_HOST, 1: FULL_HOST.replace('{role = "catalog"}, ', ""), 2: MEMBER_HOST, 3: MEMBER_HOST}
+    inventory.start_hosts()
+    host = inventory.hosts[0]
+    host.write_file("/file", b"content")
+    for index in (2, 3):
+        inventory.hosts[index].down()
+        shutil.rmtree(inventory.hosts[index].directory)
+        inventory.entries[index] = MEMBER_HOST.replace("}", f', name = "replacement{index}"}}')
+    host.kill("host0-catalog")
+    shutil.rmtree(host.get_data_directory("host0-catalog") / "postgresql")
+    host.run_fta("cluster", "restore-catalog", "host0-catalog", "--from",
+                 inventory.hosts[1].get_data_directory("host1-backup"))
+    inventory.start_hosts()
+    assert host.read_file("/file") == b"content"
+
+
+@pytest.mark.settings(backup_nodes=1, start_timeout_s=60)
+@pytest.mark.parametrize("has_fallback", [False, True])
+def test_interrupted_rewind_of_another_member_does_not_affect_a_restore(cluster, has_fallback):
+    cluster.up("--wait").write_file("/file", b"content")
+    cluster.run_fta("cluster", "switchover", "catalog-0")
+    cluster.up("--wait").kill(*set(cluster.get_node_names()) - {"backup-0", *MEMBERS}, "backup-0")
+    cluster.query_catalog("CREATE TABLE public.later ()")
+    [[timeline, lsn]] = cluster.query_catalog(
+        "SELECT max(timeline), (pg_current_wal_flush_lsn() - '0/0')::bigint FROM terms")
+    cluster.down()
+    directory = cluster.get_data_directory("catalog-0")
+    (directory / "postgresql.changing").touch()
+    (directory / "abandoned-position.json").write_text(json.dumps({"timeline": timeline, "lsn": lsn}))
+    if has_fallback:
+        (directory / "postgresql").rename(directory / "postgresql.fallback")
+    for name in MEMBERS:
+        shutil.rmtree(cluster.get_data_directory(name) / "postgresql", ignore_errors=True)
+    restore_catalog(cluster, cluster.get_data_directory("backup-0"))
+    assert cluster.up().read_file("/file") == b"content"
+    assert cluster.query_catalog("SELECT to_regclass('public.later')") == [(None,)]
+    assert len(list(directory.glob("postgresql.superseded-*/PG_VERSION"))) == has_fallback
