@@ -50,15 +50,17 @@ class Acceptance {
         seen_incarnation = std::max(seen_incarnation, incarnation->as_int64());
       }
     }
+    if (!quarantine_.is_dry_run) {
+      FTA_TRY(run_query(connection_, fmt::format("SELECT setval('incarnations_incarnation_seq', "
+                                                 "greatest(nextval('incarnations_incarnation_seq'), {0}) + {1}),"
+                                                 "setval('tapes_tape_id_seq', nextval('tapes_tape_id_seq') + {1}); "
+                                                 "UPDATE cluster SET cluster_id = cluster_id",
+                                                 seen_incarnation, kIdMargin)));
+    }
     for (const std::string& library : host_.get_status().library_directories) {
       FTA_TRY(accept_library(library, connection_, quarantine_));
     }
     if (quarantine_.is_dry_run) return {};
-    FTA_TRY(run_query(connection_, fmt::format("SELECT setval('incarnations_incarnation_seq', "
-                                               "greatest(nextval('incarnations_incarnation_seq'), {0}) + {1}),"
-                                               "setval('tapes_tape_id_seq', nextval('tapes_tape_id_seq') + {1}); "
-                                               "UPDATE cluster SET cluster_id = cluster_id",
-                                               seen_incarnation, kIdMargin)));
     // Until here, the nodes would halt again.
     for (const NodeStatus& node : host_.get_status().nodes) FTA_TRY(remove_file(get_state_path(node)));
     return {};

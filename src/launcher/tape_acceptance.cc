@@ -27,9 +27,7 @@ struct TapeContent {
              adopted)
 };
 
-// Returns the unrecorded copies of the catalog's files from start_position on, in position order.
-Result<Segments> list_known_segments(catalog::Connection& connection, const tape::CartridgeReader& reader,
-                                     int64_t start_position) {
+Result<Segments> list_stored_segments(const tape::CartridgeReader& reader, int64_t start_position) {
   Segments stored;
   const Status listing = reader.list_files([&](int64_t position, const tape::FileHeader& header) -> Status {
     if (position < start_position) return {};
@@ -37,6 +35,13 @@ Result<Segments> list_known_segments(catalog::Connection& connection, const tape
     return {};
   });
   if (!listing && listing.error().code != ErrorCode::corrupt) FTA_TRY(listing);  // A crash leaves an incomplete file.
+  return stored;
+}
+
+// Returns the copies of the catalog's files from start_position on, in position order.
+Result<Segments> list_known_segments(catalog::Connection& connection, const tape::CartridgeReader& reader,
+                                     int64_t start_position) {
+  const Segments stored = FTA_TRY(list_stored_segments(reader, start_position));
   return run_query(connection, fmt::format("SELECT fta.select_known_segments({}, $1)", reader.get_label().tape_id),
                    {format_json(stored).c_str()})
       .and_then(parse_json<Segments>);
@@ -100,12 +105,39 @@ Result<std::optional<TapeContent>> find_newer_content(catalog::Connection& conne
   return content.end_position == 0 ? std::nullopt : std::optional(std::move(content));
 }
 
+// Returns the default if the catalog has no such tape.
+Result<catalog::TapeInfo> read_tape_record(catalog::Connection& connection, const fs::path& path) {
+  return run_query(connection, "SELECT coalesce((SELECT to_json(tapes) FROM tapes WHERE name = $1), '{}')",
+                   {path.stem().c_str()})
+      .and_then(parse_json<catalog::TapeInfo>);
+}
+
+// Adds a tape that the catalog lacks, if it has a copy of one of the catalog's files. Returns true if it has.
+Result<bool> add_unrecorded_tape(catalog::Connection& connection, const fs::path& path, bool is_dry_run) {
+  const Result<tape::CartridgeReader> reader = tape::CartridgeReader::open(path);
+  if (!reader || reader->get_label().cluster_id != FTA_TRY(run_query(connection, "SELECT cluster_id FROM cluster"))) {
+    return false;
+  }
+  const std::string stored = format_json(FTA_TRY(list_stored_segments(*reader, 0)));
+  const std::string name = path.stem();
+  const std::string sibling_id = FTA_TRY(run_query(
+      connection, "SELECT coalesce(fta.find_sibling_tape($1, $2)::text, '')", {name.c_str(), stored.c_str()}));
+  if (sibling_id.empty()) return false;
+  fmt::print("add {} to the catalog: it has copies of the catalog's files\n", path.string());
+  if (is_dry_run) return true;
+  const std::string sql = fmt::format("SELECT fta.add_unrecorded_tape({}, $1, {}, {})", reader->get_label().tape_id,
+                                      fs::file_size(path), sibling_id);
+  FTA_TRY(run_query(connection, sql, {name.c_str()}));
+  return true;
+}
+
 Status accept_tape(const fs::path& path, catalog::Connection& connection, const Quarantine& quarantine) {
   const fs::path library = path.parent_path();
-  const catalog::TapeInfo record =
-      FTA_TRY(run_query(connection, "SELECT coalesce((SELECT to_json(tapes) FROM tapes WHERE name = $1), '{}')",
-                        {path.stem().c_str()})
-                  .and_then(parse_json<catalog::TapeInfo>));
+  catalog::TapeInfo record = FTA_TRY(read_tape_record(connection, path));
+  if (!record.tape_id && FTA_TRY(add_unrecorded_tape(connection, path, quarantine.is_dry_run))) {
+    if (quarantine.is_dry_run) return {};
+    record = FTA_TRY(read_tape_record(connection, path));
+  }
   const File memory_file = FTA_TRY(File::open(tape::get_memory_path(library, path.stem()), O_RDWR | O_CREAT));
   tape::CartridgeState state = FTA_TRY(tape::read_cartridge_state(memory_file));
   const std::optional<TapeContent> content = FTA_TRY(find_newer_content(connection, path, record, state.memory));

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+import known_bugs
 from backup_harness import wait_for_all_backups
 from harness import wait_until
 from test_disk_identity import unmount
@@ -70,10 +71,15 @@ def test_files_before_a_later_truncation_stay(cluster):
     check_files(cluster, contents)
 
 
-def test_files_that_were_archived_and_evicted_later_stay(cluster):
+@pytest.mark.parametrize("has_new_tapes", [False, True])
+def test_files_that_were_archived_and_evicted_later_stay(cluster, has_new_tapes):
     cluster.run_fta("drive", "down", "--all")
     contents = write_files(cluster, "/older")
     end_backup(cluster)
+    if has_new_tapes:
+        added = [name for library in ("library-0", "library-1")
+                 for name in cluster.run_fta_json("tape", "add", "--library", library, "--count=6")[1:]]
+        cluster.run_fta("tape", "disable", *{tape["name"] for tape in cluster.run_fta_json("tape", "ls")} - set(added))
     cluster.run_fta("drive", "up", "--all")
     cluster.evict([*contents, *write_files(cluster, "/newer")])
     wait_until(lambda: not list(cluster.directory.glob("buffer-*/replicas/*/*")), description="the unlinks")
@@ -91,6 +97,25 @@ def test_files_that_were_repacked_later_stay(cluster):
     cluster.evict(list(contents))
     accept_backup(cluster)
     check_files(cluster, contents)
+
+
+@known_bugs.expect_failure("X28: a file that has since moved to another pool is lost when an older catalog is accepted")
+@pytest.mark.settings(tape_copies=1, libraries=1)
+def test_files_that_were_migrated_to_another_pool_later_stay(cluster):
+    cluster.run_fta("pool", "create", "new")
+    cluster.run_fta("tape", "add", "--library=library-0", "--pool=new", "--count=3")
+    cluster.run_fta("class", "define", "new", "new")
+    cluster.evict(list(contents := write_files(cluster, "/older", 1)))
+    end_backup(cluster)
+    tapes = list_tapes(cluster, contents["/older/0"])
+    cluster.run_fta("class", "migrate", "/older", "new")
+    cluster.run_fta("tape", "retire", *tapes)
+    wait_until(lambda: not tapes & list_tapes(cluster, contents["/older/0"]), description="the erasure")
+    cluster.evict(list(contents))
+    accept_backup(cluster)
+    wait_until(lambda: cluster.get("/older/0").ok or cluster.get_locality("/older/0") == "LOST")
+    with known_bugs.check_promise():
+        assert cluster.read_file("/older/0") == contents["/older/0"]
 
 
 def test_acceptance_needs_every_disk_that_the_catalog_records(cluster):

@@ -13,6 +13,31 @@ BEGIN
     WHERE (coalesce(copy_pool_ids, pool_ids))[copy_number] = pool ORDER BY position));
 END $$;
 
+-- For a tape that was added after the backup, returns one of its library in the pool that a segment of `stored` needs.
+CREATE FUNCTION find_sibling_tape(tape_name text, stored jsonb) RETURNS int LANGUAGE plpgsql STABLE
+SET search_path = fta, public AS $$
+DECLARE library int := (SELECT library_id FROM libraries WHERE name = substring(tape_name FROM '^(.*)-[0-9]+$'));
+BEGIN
+  RETURN (SELECT max(tape_id) FROM tapes WHERE library_id = library AND pool_id IN (
+            SELECT (coalesce(copy_pool_ids, pool_ids))[copy_number]
+            FROM jsonb_populate_recordset(NULL::written_segment, stored) segment
+                 JOIN file_conditions USING (file_id, size, adler32)));
+END $$;
+
+-- Tape names are consecutive, so the missing ones before tape_name are added too.
+CREATE FUNCTION add_unrecorded_tape(id int, tape_name text, byte_count bigint, sibling_id int) RETURNS void
+LANGUAGE plpgsql SET search_path = fta, public AS $$
+DECLARE
+  sibling tapes := (SELECT tapes FROM tapes WHERE tape_id = sibling_id);
+  missing_count int := substring(tape_name FROM '[0-9]+$')::int - 1
+                       - (SELECT count(*)::int FROM tapes WHERE library_id = sibling.library_id);
+BEGIN
+  PERFORM add_tapes(libraries, sibling.pool_id, missing_count, sibling.capacity_bytes)
+  FROM libraries WHERE library_id = sibling.library_id;
+  INSERT INTO tapes (tape_id, name, library_id, pool_id, capacity_bytes) OVERRIDING SYSTEM VALUE
+  VALUES (id, tape_name, sibling.library_id, sibling.pool_id, greatest(sibling.capacity_bytes, byte_count));
+END $$;
+
 -- Takes the segments of file_ids off tape `id`, on which they have been erased or overwritten.
 CREATE FUNCTION detach_erased_segments(id int, file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE detached record;
