@@ -9,6 +9,8 @@ namespace {
 // This many late nodes, and this share of all nodes, indicate an overload. One can be late for a reason of its own.
 constexpr double kMinLateNodeCount = 2;
 constexpr double kMinLateShare = 0.005;
+// Until a channel times out, TCP retransmits at intervals of up to 3.3 s. A failed attempt to connect costs 3.5 s.
+constexpr double kReconnectionGraceS = 3.75;
 
 }  // namespace
 
@@ -17,6 +19,12 @@ void LeaseTable::start_lease(NodeId node_id, double now_s) { leases_[node_id] = 
 void LeaseTable::record_heartbeat(NodeId node_id, double now_s) {
   const auto entry = leases_.find(node_id);
   if (entry == leases_.end()) return;
+  if (const double outage_start_s = std::exchange(heard_at_s_, now_s); !is_recent(outage_start_s, now_s)) {
+    for (auto& [other_id, other] : leases_) {
+      if (other.has_heartbeat && is_recent(other.renewed_at_s, outage_start_s))
+        other.grace_until_s = now_s + kReconnectionGraceS;
+    }
+  }
   Lease& lease = entry->second;
   lease = {lease_time_s_, now_s, true, is_recent(lease.renewed_at_s, now_s) ? lease.late_at_s : now_s};
 }
@@ -42,7 +50,8 @@ double LeaseTable::compute_rate(double now_s) const {
 
 double LeaseTable::get_silence_s(NodeId node_id) const {
   const auto entry = leases_.find(node_id);
-  return entry == leases_.end() ? 0 : lease_time_s_ - entry->second.renewed_at_lease_s;
+  if (entry == leases_.end() || advanced_at_s_ < entry->second.grace_until_s) return 0;
+  return lease_time_s_ - entry->second.renewed_at_lease_s;
 }
 
 }  // namespace fta::catalog_server

@@ -11,8 +11,8 @@ namespace fta::catalog_server {
 // Measures each live node's silence in lease time, a clock that tells a node's failure from one of its surroundings:
 // - It stops while no heartbeat arrives at all, as when this server is paused or cut off.
 // - It runs at kOverloadRate while most nodes are silent, or several heartbeats have just arrived late. It does not
-// stop
-//   then, so that a lasting overload cannot keep a dead node's lease.
+//   stop then, so that a lasting overload cannot keep a dead node's lease.
+// After an outage, the nodes that were heard just before it have a grace period to reconnect.
 // Not thread-safe. `now_s` is monotonic.
 class LeaseTable {
  public:
@@ -28,7 +28,7 @@ class LeaseTable {
   // Call it several times per heartbeat interval.
   void advance_time(double now_s);
 
-  // Returns zero for a node without a lease.
+  // Returns zero for a node without a lease, or in its grace period.
   double get_silence_s(NodeId node_id) const;
 
  private:
@@ -37,6 +37,7 @@ class LeaseTable {
     double renewed_at_s = 0;
     bool has_heartbeat = false;
     double late_at_s = -INFINITY;  // The arrival of its last late heartbeat.
+    double grace_until_s = -INFINITY;
   };
 
   double compute_rate(double now_s) const;
@@ -44,6 +45,7 @@ class LeaseTable {
 
   const double interval_s_;
   double advanced_at_s_;
+  double heard_at_s_ = -INFINITY;  // The arrival of the last heartbeat of any node.
   double lease_time_s_ = 0;
   std::unordered_map<NodeId, Lease> leases_;
 };

@@ -100,6 +100,18 @@ TEST_F(NodeTableTest, OutageExpiresOnlyTheNodeThatStaysSilent) {
   EXPECT_EQ(run_without(4, {7}), Ids{7});
 }
 
+TEST_F(NodeTableTest, NodesThatReturnOneRetransmissionAfterAnOutageDoNotExpire) {
+  run_without(2, {});
+  EXPECT_EQ(run_for(3.5, [](int64_t) { return true; }), Ids{});
+  EXPECT_EQ(run_without(3.2, {7, 8}), Ids{});
+  EXPECT_EQ(run_without(5, {}), Ids{});
+}
+
+TEST_F(NodeTableTest, RepeatedOutagesDoNotKeepTheLeaseOfADeadNode) {
+  run_without(2, {});
+  EXPECT_EQ(run_for(30, [&](int64_t id) { return id == 7 || step % 30 < 15; }), Ids{7});
+}
+
 TEST_F(NodeTableTest, PauseOfTheServerExpiresNoNode) {
   run_without(2, {});
   step += int64_t{60} * kStepsPerS;
