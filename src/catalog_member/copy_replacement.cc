@@ -5,8 +5,6 @@
 namespace fta::catalog_member {
 namespace {
 
-constexpr int kMaxDeferredStallCount = 4;
-
 using States = std::map<std::string, MemberState>;
 
 bool can_discard_damaged_copy(const std::string& name, const std::string& primary, const States& states) {

@@ -5,7 +5,8 @@
 
 namespace fta::catalog_member {
 
-constexpr int kRebuildStallCount = 2;  // The first stall only restarts the member.
+constexpr int kRebuildStallCount = 2;      // The first stall only restarts the member.
+constexpr int kMaxDeferredStallCount = 4;  // From then on, a rebuild waits for no other member.
 
 // `states` has the members that answer. Precondition: `name` is damaged, or has stalled kRebuildStallCount times.
 bool can_discard_copy(const std::string& name, int stall_count, const std::string& primary,

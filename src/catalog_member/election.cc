@@ -42,7 +42,15 @@ bool Election::is_order_in(OrderKind kind, OrderProgress progress) const {
 
 bool Election::is_eligible() const {
   return has_learned_term_ && server_.is_verified && server_.is_running && !server_.is_empty && is_member(name_) &&
-         !server_.is_disk_full && now_s_ >= ineligible_until_s_;
+         !server_.is_disk_full && now_s_ >= ineligible_until_s_ && is_reachable();
+}
+
+bool Election::is_reachable() const {
+  Statuses peers = list_live_peers();
+  std::erase_if(peers, [&](const ElectionStatus& peer) { return !is_member(peer.name); });
+  const size_t failed_count = std::erase_if(
+      peers, [&](const ElectionStatus& peer) { return std::ranges::count(peer.unreachable_names, name_) > 0; });
+  return failed_count == 0 || peers.size() + 1 >= get_majority();
 }
 
 bool Election::has_leader() const {
@@ -71,7 +79,8 @@ ElectionStatus Election::get_status() const {
           .is_running = server_.is_running,
           .is_empty = server_.is_empty,
           .is_fenced = is_order_in(OrderKind::fence, OrderProgress::done),
-          .position = server_.position};
+          .position = server_.position,
+          .unreachable_names = server_.unreachable_names};
 }
 
 std::vector<ElectionStatus> Election::list_live_peers() const {
@@ -119,7 +128,7 @@ ElectionMessage Election::make_message(const std::string& recipient) {
 
 void Election::receive_message(const ElectionMessage& message) {
   const ElectionStatus& status = message.status;
-  if (status.name == name_) return;
+  if (status.name == name_ || !exclusion_reason_.empty()) return;
   Peer& peer = peers_[status.name];
   if (status.incarnation == peer.received_incarnation && message.sequence_number <= peer.received_sequence_number)
     return;
@@ -132,11 +141,11 @@ void Election::receive_message(const ElectionMessage& message) {
   if (message.echoed_sequence_number < previous_echo) return;
   if (is_same_incarnation && message.sequence_number <= peer.message->sequence_number) return;
   if (state_.members.names.size() == 1 && has_diverged(get_status(), status.members)) {
-    has_diverged_ = true;
-    has_learned_term_ = is_caught_up_ = false;
-    step_down(0);
+    return exclude_member(
+        "it has led alone with a disk from before the catalog grew; stop it, empty its directory, and start it with "
+        "the current inventory");
   }
-  if (has_diverged_ || has_diverged(status, state_.members)) return;
+  if (has_diverged(status, state_.members)) return;
   if (message.echoed_sequence_number > previous_echo) peer.heard_at_s = now_s_;
   peer.message = message;
 
@@ -173,6 +182,12 @@ void Election::record_server_state(const ServerState& state) {
   }
 }
 
+void Election::exclude_member(std::string reason) {
+  exclusion_reason_ = std::move(reason);
+  has_learned_term_ = is_caught_up_ = false;
+  step_down(0);
+}
+
 void Election::adopt_term(int64_t term) {
   state_.term = term;
   recent_term_count_ = std::min(recent_term_count_ + 1, kFreeTermCount + kMaxDoublingCount);
@@ -202,10 +217,8 @@ bool Election::has_heard_majority(const std::vector<std::string>& names) {
 
 // Rule 2. A vote for itself, without being a candidate, is no vote.
 void Election::learn_term() {
-  if (has_diverged_) {
-    wait_reason_ =
-        "it has led alone with a disk from before the catalog grew; stop it, empty its directory, and start it with "
-        "the current inventory";
+  if (!exclusion_reason_.empty()) {
+    wait_reason_ = exclusion_reason_;
     return;
   }
   // Rule 13: so short a list has no majority that must know of a later one.
@@ -272,6 +285,7 @@ Order Election::advance_without_leader(const Statuses& voters) {
   if (std::ranges::any_of(voters, &ElectionStatus::is_eligible)) return {};
   // Members can be compared only at the same position.
   wait_reason_ = server_.is_disk_full ? "its disk is full" : "waiting for the comparison of the members";
+  if (!is_reachable()) wait_reason_ = "the other members cannot connect to its PostgreSQL";
   const ElectionStatus& highest = *std::ranges::max_element(
       voters, {}, [](const auto& voter) { return voter.is_running ? voter.position : WalPosition(); });
   const bool can_mirror = !server_.is_empty || order_.kind == OrderKind::mirror;  // It is empty during a rewind.

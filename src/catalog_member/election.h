@@ -30,6 +30,9 @@ class Election {
   // `now_s` never decreases. It affects only when the member acts, and never safety.
   void advance(double now_s);
 
+  // From now on the member ignores all messages and never leads. `reason` becomes its wait reason.
+  void exclude_member(std::string reason);
+
   // Operator requests. A switchover proposes a term although there is a primary.
   Status request_switchover();
   // For the primary: changes the member list to `names`, step by step.
@@ -79,6 +82,8 @@ class Election {
   bool is_member(const std::string& name) const;
   bool is_order_in(OrderKind kind, OrderProgress progress) const;
   bool is_eligible() const;
+  // False if some members cannot connect to its PostgreSQL, and the other live ones are no majority.
+  bool is_reachable() const;
   bool has_leader() const;
   size_t get_majority() const { return state_.members.names.size() / 2 + 1; }
   // Returns those of the live members, including this one, that satisfy `is_selected`, in name order.
@@ -117,7 +122,7 @@ class Election {
   std::string successor_;
   bool has_learned_term_ = false;
   bool is_caught_up_ = false;
-  bool has_diverged_ = false;  // Rule 13.
+  std::string exclusion_reason_;
   Order order_{.id = 1};
   std::string wait_reason_;
 
@@ -135,6 +140,7 @@ class Election {
 
   // Of a primary.
   bool has_committed_ = false;
+  double reachable_at_s_ = 0;
   std::optional<MemberList> committed_members_;
   int64_t members_committed_at_lsn_ = 0;
   std::vector<std::string> requested_names_;

@@ -28,6 +28,7 @@ Status Election::request_switchover() {
   if (!is_caught_up_ || !is_order_in(OrderKind::follow, OrderProgress::done)) return refuse("it has not caught up");
   if (!server_.is_verified) return refuse("it is not verified");
   if (server_.is_disk_full) return refuse("its disk is full");
+  if (!is_reachable()) return refuse("the other members cannot connect to its PostgreSQL");
   if (!is_quorum(select_members([](const auto& member) { return member.is_caught_up && member.is_running; }))) {
     return refuse("no majority of the members has caught up");
   }

@@ -6,6 +6,7 @@
 namespace fta::catalog_member {
 
 constexpr double kResignedS = 10;  // For this long, a primary that has resigned leaves the election to the others.
+constexpr double kUnreachableTimeoutS = 10;  // While its open connections still commit.
 
 Order Election::advance_primary() {
   wait_reason_.clear();
@@ -13,6 +14,7 @@ Order Election::advance_primary() {
     state_.members.term = state_.term;  // Rule 9.
     is_caught_up_ = true;
     has_committed_ = false;
+    reachable_at_s_ = now_s_;
     requested_names_.clear();
     for (auto& [name, peer] : peers_) peer.probed_incarnation = -1;
     return {OrderKind::lead, "", state_.term, state_.members.names};
@@ -27,9 +29,11 @@ Order Election::advance_primary() {
   const Statuses successors = select_members([&](const ElectionStatus& member) {
     return member.name != name_ && member.is_eligible && member.is_caught_up && is_requested(member.name);
   });
+  if (is_reachable()) reachable_at_s_ = now_s_;
+  const bool needs_successor = !server_.is_verified || !is_requested(name_) || server_.is_disk_full ||
+                               now_s_ > reachable_at_s_ + kUnreachableTimeoutS;
   if (is_order_in(OrderKind::lead, OrderProgress::failed) || server_.is_stalled ||
-      now_s_ > progress_at_s_ + kResignTimeoutS ||
-      (!successors.empty() && !(server_.is_verified && is_requested(name_)))) {
+      now_s_ > progress_at_s_ + kResignTimeoutS || (!successors.empty() && needs_successor)) {
     step_down(successors.empty() ? 0 : kResignedS);
     return {};
   }
@@ -45,7 +49,7 @@ bool Election::has_primary_progress() {
     return member.name != name_ &&
            !(member.is_caught_up && member.is_running && member.position.timeline == state_.term);
   });
-  if (followers.size() < get_majority()) return server_.is_running;
+  if (followers.size() < get_majority()) return server_.is_running && is_reachable();
   std::ranges::sort(followers, std::greater(), &ElectionStatus::position);
   const WalPosition position = followers[get_majority() - 1].position;
   return position > std::exchange(replicated_position_, std::max(replicated_position_, position));

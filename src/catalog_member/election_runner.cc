@@ -34,8 +34,9 @@ struct ElectionRunner::StateFile {
   int format_version = 1;
   DurableState state;
   AddressBook addresses;
+  std::string cluster_id;  // Earlier releases did not save it.
   bool operator==(const StateFile&) const = default;
-  FTA_FIELDS(StateFile, format_version, state, addresses)
+  FTA_FIELDS(StateFile, format_version, state, addresses, cluster_id)
 };
 
 ElectionRunner::ElectionRunner(Members& members, const NodeConfig& node, const MemberDirectory& directory,
@@ -45,7 +46,8 @@ ElectionRunner::ElectionRunner(Members& members, const NodeConfig& node, const M
       directory_(directory),
       election_(node.name, generate_incarnation(), file.state, members.get_settings().catalog_election_timeout_s,
                 members.get_sorted_names()),
-      addresses_(file.addresses) {}
+      addresses_(file.addresses),
+      configured_names_(members.get_sorted_names()) {}
 
 Result<std::unique_ptr<ElectionRunner>> ElectionRunner::start(Members& members, const NodeConfig& node,
                                                               const MemberDirectory& directory, bool is_new,
@@ -57,16 +59,27 @@ Result<std::unique_ptr<ElectionRunner>> ElectionRunner::start(Members& members, 
                       file.format_version);
   }
   const MemberList configured{.names = members.get_sorted_names()};
+  const auto is_known = [&](const std::string& name) { return file.addresses.contains(name); };
+  const bool is_foreign = file.cluster_id.empty()
+                              ? !file.addresses.empty() && std::ranges::none_of(configured.names, is_known)
+                              : file.cluster_id != members.get_secrets().cluster_id;
+  if (is_foreign) file = {};
   for (const NodeConfig& member : members.get_nodes()) file.addresses[member.name] = {member.host, member.port};
   if (is_new || file.state.members.term == 0) file.state.members = configured;
 
   std::unique_ptr<ElectionRunner> runner(new ElectionRunner(members, node, directory, file));
   ElectionRunner* self = runner.get();
   self->on_change_ = std::move(on_change);
+  const bool is_excluded = is_foreign && !is_new;  // R7.
+  if (is_excluded) {
+    self->election_.exclude_member(
+        "its directory belongs to another cluster; stop it, and mount the right disk or empty the directory");
+  }
   self->threads_.push_back(run_periodically(kTickIntervalS, [self](const auto&) {
     const std::lock_guard lock(self->mutex_);
     self->advance_election();
   }));
+  if (is_excluded) return runner;
   self->threads_.emplace_back(std::bind_front(&ElectionRunner::save_states, self));
   self->threads_.emplace_back(std::bind_front(&ElectionRunner::commit_probes, self));
   return runner;
@@ -97,10 +110,15 @@ void ElectionRunner::advance_election() {
     std::vector<NodeConfig> nodes;
     for (const auto& [name, address] : addresses) {
       nodes.push_back({.name = name, .role = Role::catalog, .host = address.host, .port = address.port});
-      if (name != node_.name) senders_.try_emplace(name, std::bind_front(&ElectionRunner::send_messages, this, name));
     }
     members_.set_nodes(nodes);
   }
+  // All members of its saved list can have been replaced since.
+  if (!status.is_caught_up) names.insert(names.end(), configured_names_.begin(), configured_names_.end());
+  std::erase_if(names, [&](const std::string& name) { return name == node_.name || !addresses_.contains(name); });
+  recipient_names_ = {names.begin(), names.end()};
+  for (const std::string& name : names)
+    senders_.try_emplace(name, std::bind_front(&ElectionRunner::send_messages, this, name));
   const bool has_new_role = status.term != announced_status_.term || status.role != announced_status_.role;
   if (has_new_role) spdlog::info("term={}: this member is {}", status.term, get_name(status.role));
   const bool has_new_members = status.members.names != announced_status_.members.names;
@@ -141,7 +159,7 @@ ElectionEnvelope ElectionRunner::exchange_messages(const ElectionEnvelope& reque
 
 void ElectionRunner::send_messages(const std::string& recipient, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [&] { return active_addresses_.contains(recipient); }) && !stop.stop_requested()) {
+  while (changed_.wait(lock, stop, [&] { return recipient_names_.contains(recipient); }) && !stop.stop_requested()) {
     const MemberAddress address = addresses_.at(recipient);
     const ElectionEnvelope request = make_envelope(recipient);
     const int64_t sent_change_count = change_count_;
@@ -163,7 +181,9 @@ void ElectionRunner::save_states(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   // Each incarnation saves the file again, because its disk can be an older one.
   const auto get_current = [&] {
-    return std::pair(StateFile{.state = election_.get_durable_state(), .addresses = addresses_},
+    return std::pair(StateFile{.state = election_.get_durable_state(),
+                               .addresses = addresses_,
+                               .cluster_id = members_.get_secrets().cluster_id},
                      announced_status_.incarnation);
   };
   while (changed_.wait(lock, stop, [&] { return get_current() != saved; }) && !stop.stop_requested()) {

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "catalog_member/election.h"
@@ -88,6 +89,8 @@ class ElectionRunner {
   std::condition_variable_any changed_;
   Election election_;
   AddressBook addresses_;
+  const std::vector<std::string> configured_names_;
+  std::set<std::string> recipient_names_;
   AddressBook active_addresses_;  // Of the listed and the live members.
   ElectionStatus announced_status_;
   int64_t announced_order_id_ = 0;

@@ -47,6 +47,17 @@ TEST(ElectionTest, MemberRemainsCaughtUpOnlyIfItsCopyLeavesAPosition) {
   EXPECT_FALSE(election.get_status().is_caught_up);
 }
 
+TEST(ElectionTest, MemberIsEligibleOnlyIfAMajorityCanConnectToIt) {
+  const MemberList members{1, 0, {"a", "b", "c"}};
+  Election election("a", 1, {1, members}, 1);
+  election.record_server_state({.is_running = true, .is_verified = true, .position = {1, 8}});
+  answer_with_status(election, {.name = "b", .members = members});
+  answer_with_status(election, {.name = "c", .members = members, .unreachable_names = {"a"}});
+  EXPECT_TRUE(election.get_status().is_eligible);
+  answer_with_status(election, {.name = "b", .members = members, .unreachable_names = {"a"}});
+  EXPECT_FALSE(election.get_status().is_eligible);
+}
+
 TEST(ElectionTest, ForcedMemberStillYieldsToMoreWal) {
   for (const int64_t peer_lsn : {8, 16}) {
     const MemberList members{1, 0, {"a", "b", "c"}};

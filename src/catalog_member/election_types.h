@@ -57,9 +57,11 @@ struct ElectionStatus {
   bool is_empty = false;
   bool is_fenced = false;  // `position` is final.
   WalPosition position;
+  std::vector<std::string> unreachable_names;  // The members whose running PostgreSQL it cannot connect to.
   bool operator==(const ElectionStatus&) const = default;
   FTA_FIELDS(ElectionStatus, name, incarnation, term, members, role, vote, successor, is_saved, has_learned_term,
-             is_caught_up, has_leader, is_eligible, is_forced, is_running, is_empty, is_fenced, position)
+             is_caught_up, has_leader, is_eligible, is_forced, is_running, is_empty, is_fenced, position,
+             unreachable_names)
 };
 
 struct ElectionMessage {
@@ -106,6 +108,7 @@ struct ServerState {
   bool is_stalled = false;  // As the primary, it no longer serves requests.
   // Exact once a fence is done, except that it is an upper bound if the server cannot run. Otherwise a lower bound.
   WalPosition position;
+  std::vector<std::string> unreachable_names;  // See ElectionStatus.
 };
 
 // The state of the election when a probe commit began.

@@ -23,11 +23,13 @@ constexpr double kReplicationWaitS = 2;  // After a failover, the other standbys
 constexpr int kStallFailureCount = 10;   // This many failed starts count as a stall.
 constexpr double kSampleIntervalS = 1;
 constexpr int kStallWalWaitCount = 4;  // Replay looks for more WAL five times a second.
+constexpr const char* kFailedStartsFile = "failed-starts.json";
 
 }  // namespace
 
 Status OrderExecutor::execute_orders(const std::stop_token& stop) {
   stop_ = stop;
+  load_failed_start_count();
   while (!stop.stop_requested()) {
     const Order order = runner_.wait_for_order(state_.order.id, 0, stop);
     if (std::exchange(state_.order, order) != order) {
@@ -40,7 +42,8 @@ Status OrderExecutor::execute_orders(const std::stop_token& stop) {
     ++state_.failure_count;
     // A server that cannot start stays fenced, and keeps the position that recover_from_stall has reported.
     if (order.kind != OrderKind::fence || state_.server.is_running) report_progress(OrderProgress::failed);
-    if (error.code == ErrorCode::corrupt && ++failed_start_count_ % kStallFailureCount == 0) {
+    if (error.code == ErrorCode::corrupt) save_failed_start_count(failed_start_count_ + 1);
+    if (error.code == ErrorCode::corrupt && failed_start_count_ % kStallFailureCount == 0) {
       stall_detector_.record_stall();
       error.code = ErrorCode::timeout;
     }
@@ -56,6 +59,19 @@ Status OrderExecutor::execute_orders(const std::stop_token& stop) {
   }
   postgresql_.shut_down();
   return postgresql_.kill_server();
+}
+
+void OrderExecutor::load_failed_start_count() {
+  const int saved_count = read_file(directory_.get_path(kFailedStartsFile)).and_then(parse_json<int>).value_or(0);
+  failed_start_count_ = std::clamp(saved_count, 0, kMaxDeferredStallCount * kStallFailureCount);
+  while (stall_detector_.get_stall_count() < failed_start_count_ / kStallFailureCount) stall_detector_.record_stall();
+}
+
+void OrderExecutor::save_failed_start_count(int count) {
+  if (std::exchange(failed_start_count_, count) == count) return;
+  const Status status =
+      count == 0 ? directory_.remove(kFailedStartsFile) : directory_.write(kFailedStartsFile, format_json(count));
+  if (!status) spdlog::warn("{}", status.error().message);
 }
 
 Status OrderExecutor::execute_order() {
@@ -85,7 +101,11 @@ Status OrderExecutor::monitor_server(const std::function<Result<bool>()>& is_ful
   while (true) {
     FTA_TRY(wait_for_progress(kMonitorIntervalS));
     const bool has_answered = state_.server.is_empty || refresh_state();
-    if (!has_answered && !postgresql_.is_started()) return make_error(ErrorCode::internal, "PostgreSQL has exited");
+    if (!has_answered && !postgresql_.is_started()) {
+      has_server_exited_ = true;
+      return make_error(ErrorCode::internal, "PostgreSQL has exited");
+    }
+    FTA_TRY(callbacks_.take_server_fault());
     // The election decides when a primary has stalled.
     if ((has_answered && FTA_TRY(is_fulfilled())) || state_.order.kind == OrderKind::lead) {
       stall_detector_.reset();
@@ -99,13 +119,19 @@ Status OrderExecutor::monitor_server(const std::function<Result<bool>()>& is_ful
 Status OrderExecutor::open_server() {
   const int64_t first_wal_wait_count = callbacks_.get_wal_wait_count();
   while (!refresh_state()) {
-    if (!postgresql_.is_started()) return make_error(ErrorCode::corrupt, "PostgreSQL has exited during recovery");
+    if (!postgresql_.is_started()) {
+      has_server_exited_ = true;
+      return make_error(ErrorCode::corrupt, "PostgreSQL has exited during recovery");
+    }
     // A fenced server gets no more WAL, so the election need not wait for the stall timeout.
     if (state_.order.kind == OrderKind::fence && state_.server.progress != OrderProgress::done &&
         callbacks_.get_wal_wait_count() >= first_wal_wait_count + kStallWalWaitCount && postgresql_.needs_more_wal()) {
       return make_error(ErrorCode::timeout, "its copy is unfinished, and needs WAL from a primary");
     }
-    FTA_TRY(wait_for_progress(kStartIntervalS));
+    Status status = wait_for_progress(kStartIntervalS);
+    if (status) continue;
+    if (status.error().code == ErrorCode::timeout) save_failed_start_count(failed_start_count_ + kStallFailureCount);
+    return status;
   }
   return {};
 }
@@ -174,7 +200,7 @@ Status OrderExecutor::fence_server() {
     // record.
     if (wal.is_detached &&
         (wal.lsn >= wal.received_lsn || state_.server.position >= FTA_TRY(find_wal_end(postgresql_.get_wal_path())))) {
-      failed_start_count_ = 0;  // Not earlier, because a server can answer queries just before its replay fails.
+      save_failed_start_count(0);  // Not earlier, because a server can answer queries just before its replay fails.
       can_confirm_commits_ = false;
       check_retained_wal();
       return {};
@@ -244,6 +270,10 @@ Status OrderExecutor::follow_primary() {
   if (postgresql_.is_promoted()) FTA_TRY(fence_server());  // Even if its successor is unreachable.
   const NodeConfig primary = FTA_TRY(find_upstream());
   const int64_t term = state_.order.term;
+  if (has_server_exited_ && directory_.is_disk_full()) {
+    return make_error(ErrorCode::unavailable, "its disk is full, so PostgreSQL stays down until there is free space");
+  }
+  has_server_exited_ = false;
   for (bool has_forked = true; has_forked;) {
     const auto connection = FTA_TRY(connect_as_superuser(members_, primary));
     const UpstreamHistory history =
@@ -325,7 +355,7 @@ Status OrderExecutor::abandon_copy(WalPosition confirmed_bound) {
   FTA_TRY(stop_server());
   state_.server.is_running = false;
   FTA_TRY(protect_commits(confirmed_bound));
-  failed_start_count_ = 0;
+  save_failed_start_count(0);
   state_.server = {.copy_number = state_.server.copy_number + 1,
                    .wal_loss_count = state_.server.wal_loss_count,
                    .is_empty = true,
@@ -410,10 +440,10 @@ Status OrderExecutor::recover_from_stall() {
   state_.is_unable_to_catch_up = true;
   const bool is_unfinished = postgresql_.needs_more_wal();
   if (state_.order.kind == OrderKind::fence && !was_running) {
-    // An unfinished copy has confirmed no commit.
-    state_.server.is_empty = is_unfinished;
-    state_.server.position =
-        is_unfinished ? postgresql_.read_abandoned_position() : FTA_TRY(find_wal_end(postgresql_.get_wal_path()));
+    // An unfinished copy has confirmed no commit, and one without WAL is a lost disk.
+    const Result<WalPosition> wal_end = find_wal_end(postgresql_.get_wal_path());
+    state_.server.is_empty = is_unfinished || (!wal_end && wal_end.error().code == ErrorCode::not_found);
+    state_.server.position = state_.server.is_empty ? postgresql_.read_abandoned_position() : FTA_TRY(wal_end);
     check_retained_wal();
     report_progress(OrderProgress::done);
   }
@@ -423,6 +453,7 @@ Status OrderExecutor::recover_from_stall() {
   const auto connection = FTA_TRY(connect_as_superuser(members_, primary));
   const UpstreamHistory history = FTA_TRY(read_upstream_history(*connection, postgresql_.get_system_id().value_or("")));
   if (history.timeline != state_.order.term) return {};
+  FTA_TRY(take_replication_slot(*connection, postgresql_.get_slot_name()));  // Otherwise the primary is the cause.
   if (!is_unfinished && !callbacks_.should_replace_copy(primary.name, stall_detector_.get_stall_count())) return {};
   if (is_order_obsolete()) return {};
   spdlog::warn("discarding the data, to clone {}", primary.name);

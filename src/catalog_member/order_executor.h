@@ -25,13 +25,19 @@ struct ExecutorCallbacks {
   // Whether other members differ, and need this copy to decide between them.
   std::function<bool()> is_witness_needed;
   std::function<int64_t()> get_wal_wait_count;  // See ServerLog.
+  std::function<Status()> take_server_fault;    // See ServerWatchdog.
 };
 
 // Must be used by one thread, with which its children end.
 class OrderExecutor {
  public:
-  OrderExecutor(const Members& members, Postgresql& postgresql, ElectionRunner& runner, ExecutorCallbacks callbacks)
-      : members_(members), postgresql_(postgresql), runner_(runner), callbacks_(std::move(callbacks)) {}
+  OrderExecutor(const Members& members, const MemberDirectory& directory, Postgresql& postgresql,
+                ElectionRunner& runner, ExecutorCallbacks callbacks)
+      : members_(members),
+        directory_(directory),
+        postgresql_(postgresql),
+        runner_(runner),
+        callbacks_(std::move(callbacks)) {}
 
   // Returns after `stop`, with PostgreSQL stopped.
   Status execute_orders(const std::stop_token& stop);
@@ -59,6 +65,9 @@ class OrderExecutor {
   Status protect_commits(const WalPosition& confirmed_bound);
   Status abandon_whole_copy();
   Status recover_from_stall();
+  // The count outlasts the supervisor, which can restart more often than a rebuild becomes due.
+  void load_failed_start_count();
+  void save_failed_start_count(int count);
 
   // Rule 12. Precondition: the server confirms nothing, and state_ has the position that the member will report.
   void check_retained_wal();
@@ -72,13 +81,15 @@ class OrderExecutor {
   Result<NodeConfig> find_upstream() const;
 
   const Members& members_;
+  const MemberDirectory& directory_;
   Postgresql& postgresql_;
   ElectionRunner& runner_;
   const ExecutorCallbacks callbacks_;
   std::stop_token stop_;
   ExecutorState state_;
   StallDetector stall_detector_{kStallTimeoutS};
-  int failed_start_count_ = 0;  // Of this copy, since its server last replayed all of its WAL.
+  int failed_start_count_ = 0;      // Of this copy, since its server last replayed all of its WAL.
+  bool has_server_exited_ = false;  // By itself, since it last began to follow a primary.
   double next_sample_at_s_ = 0;
   int64_t promoted_term_ = 0;
   WalPosition flushed_position_;      // Up to which the disk must have WAL.

@@ -9,6 +9,7 @@
 #include "catalog_member/member_process.h"
 #include "catalog_member/order_executor.h"
 #include "catalog_member/server_log.h"
+#include "catalog_member/server_watchdog.h"
 #include "catalog_member/wal_transfer.h"
 #include "catalog_server/liveness.h"
 #include "catalog_server/server.h"
@@ -78,6 +79,7 @@ class Supervisor {
   ExecutorState executor_state_;
   std::unique_ptr<catalog_server::Server> catalog_server_;
   std::unique_ptr<ElectionRunner> runner_;
+  std::optional<ServerWatchdog> watchdog_;
 };
 
 Status Supervisor::supervise_member(const std::stop_token& stop) {
@@ -90,6 +92,7 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
   catalog_server_ = FTA_TRY(catalog_server::Server::start(std::move(server_options)));
   runner_ = FTA_TRY(ElectionRunner::start(members_, node_, directory_, postgresql.is_new(),
                                           std::bind_front(&Supervisor::announce_role, this)));
+  watchdog_.emplace(members_, node_, *runner_);
   const Settings& settings = members_.get_settings();
   const auto server = FTA_TRY(http::Server::start({.listen_address = node_.listen_address,
                                                    .port = node_.port + kSupervisorPort,
@@ -102,14 +105,14 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
   const std::jthread tls_watcher =
       watch_tls_copies(directory_, *server, std::bind_front(&Verifier::set_tls_alarm, &verifier_));
   return OrderExecutor(
-             members_, postgresql, *runner_,
+             members_, directory_, postgresql, *runner_,
              {std::bind_front(&Supervisor::report_state, this), std::bind_front(&Supervisor::should_replace_copy, this),
               [this] {
                 return std::ranges::any_of(members_.get_states(), [](const auto& entry) {
                   return !entry.second.verification.dispute.empty();
                 });
               },
-              [&] { return log->get_wal_wait_count(); }})
+              [&] { return log->get_wal_wait_count(); }, [this] { return watchdog_->take_fault(); }})
       .execute_orders(stop);
 }
 
@@ -174,6 +177,7 @@ void Supervisor::report_state(const ExecutorState& state) {
       std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS ||
       get_monotonic_s() > unreachable_since_s_ + kUnreachableTimeoutS;
   server.is_disk_full = directory_.is_disk_full();
+  server.unreachable_names = watchdog_->list_unreachable_members();
   verifier_.record_copy_number(server.copy_number);
   server.is_verified = verifier_.get_state().is_verified;
   catalog_server_->set_verified(server.is_verified);

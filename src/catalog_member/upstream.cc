@@ -32,9 +32,13 @@ Status take_replication_slot(catalog::Connection& connection, const std::string&
     SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots WHERE slot_name = '{0}';
     SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{0}' AND wal_status = 'lost';
     SELECT pg_create_physical_replication_slot('{0}', true)
-    WHERE '{0}' NOT IN (SELECT slot_name FROM pg_replication_slots))sql";
-  FTA_TRY(connection.execute_sql(fmt::format(kSql, slot_name), {}, catalog::make_deadline_check(kQueryTimeoutS)));
-  return {};
+    WHERE '{0}' NOT IN (SELECT slot_name FROM pg_replication_slots);
+    SELECT coalesce(max(active_pid), 0) FROM pg_replication_slots WHERE slot_name = '{0}')sql";
+  const std::string pid =
+      FTA_TRY(connection.execute_sql(fmt::format(kSql, slot_name), {}, catalog::make_deadline_check(kQueryTimeoutS)));
+  if (pid == "0") return {};
+  return make_error(ErrorCode::unavailable, "the primary's WAL sender with pid {} does not release the slot {}", pid,
+                    slot_name);
 }
 
 }  // namespace fta::catalog_member

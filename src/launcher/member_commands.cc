@@ -13,6 +13,7 @@ using catalog_member::MemberState;
 
 constexpr double kSwitchoverTimeoutS = 30;
 constexpr double kPollIntervalS = 0.02;
+constexpr double kUpdateIntervalS = 0.1;
 
 Status command_member(const std::filesystem::path& directory, const std::string& name,
                       const std::function<Status(const Members&, const NodeConfig&)>& run) {
@@ -40,7 +41,56 @@ std::string find_joined_node(const ClusterConfig& config, const http::Client& cl
   return "";
 }
 
+// Returns what keeps a member of `names` from being added to the list of `primary`, or "" if nothing does.
+std::string find_join_problem(const std::vector<std::string>& names, const MemberState& primary,
+                              const std::map<std::string, MemberState>& states) {
+  bool is_catching_up = false;
+  for (const std::string& name : names) {
+    if (std::ranges::count(primary.member_names, name) > 0) continue;
+    if (!states.contains(name)) return name + " does not answer";
+    const MemberState& state = states.at(name);
+    if (!state.message.empty()) return fmt::format("{}: {}", name, state.message);
+    is_catching_up |= !state.is_current;
+  }
+  return is_catching_up ? "" : fmt::format("the members are still {}", fmt::join(primary.member_names, ", "));
+}
+
 }  // namespace
+
+Status update_members(const ClusterConfig& config, const auth::Secrets& secrets,
+                      const std::function<Status()>& check_processes) {
+  Members members(config, secrets);
+  const std::vector<std::string> names = members.get_sorted_names();
+  if (names.size() < 3) return make_error(ErrorCode::invalid_argument, "--update-members needs at least three members");
+  std::vector<std::string> current_names;
+  double progress_at_s = get_monotonic_s();
+  std::string problem;
+  while (true) {
+    const std::map<std::string, MemberState> states = members.get_states();
+    for (const auto& [name, state] : states) {
+      // The primary can be a member that the inventory no longer has.
+      for (const NodeConfig& node : state.members) {
+        if (members.find_node(node.name) != nullptr) continue;
+        std::vector<NodeConfig> nodes = members.get_nodes();
+        nodes.push_back(node);
+        members.set_nodes(std::move(nodes));
+      }
+      if (!state.is_primary) continue;
+      // Also if the list is already right, to replace an earlier request.
+      const auto answer = members.call<MemberState>(*members.find_node(name), "/members", to_json(names));
+      if (answer && answer->member_names == names) return {};
+      problem = answer ? find_join_problem(names, state, states) : answer.error().message;
+      if (std::exchange(current_names, state.member_names) != state.member_names || problem.empty())
+        progress_at_s = get_monotonic_s();
+    }
+    FTA_TRY(check_processes());
+    if (get_monotonic_s() > progress_at_s + config.settings.start_timeout_s) {
+      return make_error(ErrorCode::timeout, "--update-members has made no progress for start_timeout_s={}: {}",
+                        config.settings.start_timeout_s, problem.empty() ? "the catalog has no primary" : problem);
+    }
+    sleep_for(kUpdateIntervalS);
+  }
+}
 
 Status check_catalog_is_listed(const HostPlan& plan, const std::vector<NodeConfig>& previous_members,
                                const auth::Secrets& secrets, bool updates_members) {

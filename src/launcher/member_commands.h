@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "auth/secrets.h"
 #include "common/config.h"
@@ -18,6 +19,11 @@ Status check_retained_members(const ClusterConfig& config, const std::vector<Nod
 // create a second one. It asks the listed members and nodes, unless one of `previous_members` is listed.
 Status check_catalog_is_listed(const HostPlan& plan, const std::vector<NodeConfig>& previous_members,
                                const auth::Secrets& secrets, bool updates_members);
+
+// Changes the catalog's members to those of `config`. A clone can take hours, so it fails with `timeout` only after
+// start_timeout_s without progress. It ends with the first error of `check_processes`.
+Status update_members(const ClusterConfig& config, const auth::Secrets& secrets,
+                      const std::function<Status()>& check_processes);
 
 // Makes `name` the primary, and returns once it has committed. Fails with the reason if it may not lead.
 Status switch_primary(const std::filesystem::path& directory, const std::string& name);

@@ -2,7 +2,6 @@
 #include <fcntl.h>
 
 #include <boost/algorithm/string.hpp>
-#include <cmath>
 
 #include "backup/backup_directory.h"
 #include "catalog/backup_operations.h"
@@ -148,7 +147,8 @@ class Startup {
     FTA_TRY(host_.kill_orphan_processes());
     for (const NodeStatus& node : host_.get_status().nodes) FTA_TRY(host_.clear_disk_alarm(node.name));
     FTA_TRY(start_nodes(true));
-    if (options.updates_members) FTA_TRY(wait_for(INFINITY, [&] { return update_members(); }));
+    if (options.updates_members)
+      FTA_TRY(update_members(host_.get_config(), members_.get_secrets(), [&] { return check_processes(); }));
     const bool waits = options.inventory_file.empty() || options.waits_for_other_hosts;
     if (waits) FTA_TRY(wait_for(host_.get_config().settings.start_timeout_s, [&] { return check_catalog(false); }));
     if (!options.is_catalog_only) FTA_TRY(start_nodes(false));
@@ -241,19 +241,6 @@ class Startup {
                         state == states.end() ? "does not answer" : "has not caught up or is not verified");
     }
     return {};
-  }
-
-  // The primary changes one member at a time, after each new one has been cloned, which can take hours.
-  Status update_members() const {
-    std::vector<std::string> names;
-    for (const NodeConfig& node : members_.get_nodes()) names.push_back(node.name);
-    std::ranges::sort(names);
-    if (names.size() < 3)
-      return make_error(ErrorCode::invalid_argument, "--update-members needs at least three members");
-    for (const auto& [name, state] : members_.call_all<catalog_member::MemberState>("/members", to_json(names))) {
-      if (state.is_primary && state.member_names == names) return {};
-    }
-    return make_error(ErrorCode::unavailable, "the catalog still has other members");
   }
 
   Status check_backup_nodes(const UpOptions& options) const {
@@ -354,7 +341,7 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
   Startup startup(host, std::move(secrets), ports ? ports->get_descriptors() : std::vector<int>());
   if (Status status = startup.start_cluster_nodes(options); !status) {
     // The cause can be on another host, and stopping this one's nodes too could stop the service.
-    if (options.waits_for_other_hosts && status.error().code == ErrorCode::timeout) {
+    if ((options.waits_for_other_hosts || options.updates_members) && status.error().code == ErrorCode::timeout) {
       return make_error(ErrorCode::timeout, "{}\nThe nodes keep running.", status.error().message);
     }
     const Status cleanup = host.stop_nodes(startup.get_started_nodes()).and_then([&] {

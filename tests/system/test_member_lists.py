@@ -1,12 +1,13 @@
 """Inventories and disks whose member lists differ from the catalog's."""
 
+import json
 import os
 import shutil
 import time
 
 import pytest
 
-from catalog_harness import Catalog
+from catalog_harness import MEMBERS, Catalog
 from harness import run_fta, wait_until
 from test_member_wal_loss import ELECTION_S
 
@@ -89,3 +90,58 @@ def test_inventory_that_names_no_current_member_is_refused(make_cluster):
         site.hosts[index].down()
     result = site.start_member(3, "--update-members", check=False)
     assert result.returncode != 0 and "second catalog" in result.stderr
+
+
+def test_update_replaces_the_primary(make_cluster):
+    site = Site(make_cluster, 64, [0, 1, 2])
+    site.hosts[0].run_fta("cluster", "switchover", "host0-catalog")
+    site.write_inventory([1, 2, 3])
+    site.start_member(3, "--update-members", "--wait")
+    site.hosts[0].down()
+    site.hosts[3].run_fta("cluster", "switchover", "host3-catalog")
+
+
+def test_update_times_out_with_the_name_of_a_new_member_that_is_down(make_cluster):
+    site = Site(make_cluster, 65, [0])
+    site.write_inventory([0, 1, 2], start_timeout_s=3)
+    result = site.start_member(2, "--update-members", check=False)
+    assert result.returncode != 0 and "host1-catalog does not answer" in result.stderr
+
+
+def test_update_adds_a_former_member_whose_saved_list_has_no_current_member(make_cluster):
+    site = Site(make_cluster, 66, [0])
+    site.write_inventory([0, 1, 2])
+    for index in (1, 2):
+        site.start_member(index)
+    wait_until(lambda: site.get_detail(2) == "standby")
+    site.hosts[2].down()
+    state_path = site.hosts[2].get_data_directory("host2-catalog") / "election.json"
+    saved = json.loads(state_path.read_text())
+    saved["state"]["members"]["names"] = ["host2-catalog", "replaced-1", "replaced-2"]
+    state_path.write_text(json.dumps(saved))
+    site.hosts[0].kill("host0-catalog")
+    site.hosts[0].start("host0-catalog")  # A new term makes its list the newer one.
+    wait_until(lambda: site.get_detail(0) == "primary")
+    site.start_member(2, "--update-members", "--wait")
+
+
+@pytest.mark.parametrize("has_cluster_id", [True, False], ids=["current_release", "earlier_release"])
+def test_member_on_the_disk_of_another_cluster_stays_out(catalog, make_cluster, has_cluster_id):
+    other_host = Site(make_cluster, 67 + has_cluster_id, [0]).hosts[0]
+    other_host.down()
+    name = catalog.get_roles()[2]
+    catalog.kill(name)
+    catalog.replace_disk(name, "empty")
+    other_host.get_data_directory("host0-catalog").rename(catalog.get_data_directory(name))
+    state_path = catalog.get_data_directory(name) / "election.json"
+    saved = json.loads(state_path.read_text())
+    saved["state"] = {"term": 100, "members": {"term": 100, "names": [f"host{index}-catalog" for index in range(3)]}}
+    if not has_cluster_id:
+        saved.pop("cluster_id", None)
+    state_path.write_text(json.dumps(saved))
+    catalog.start(name)
+    wait_until(lambda: "another cluster" in catalog.get_node(name, True)["detail"] or any(
+        "host0-catalog" in catalog.read_log(other) for other in MEMBERS if other != name))
+    catalog.check_rows()
+    assert json.loads(state_path.read_text()) == saved
+    assert (state_path.parent / "postgresql/base").exists()

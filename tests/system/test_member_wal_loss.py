@@ -35,7 +35,9 @@ def count_server_starts(catalog, name):
 
 
 def check_election_waits_for_holder(catalog, damaged, start_count, holder):
-    wait_until(lambda: count_server_starts(catalog, damaged) > start_count, description="the restart of PostgreSQL")
+    # The page guard can keep the server from opening on an old disk.
+    wait_until(lambda: count_server_starts(catalog, damaged) > start_count
+               or "its WAL ends at" in catalog.read_log(damaged), description="the position of the restarted server")
     time.sleep(ELECTION_S)
     catalog.start(holder)
     catalog.check_recovery()

@@ -1,0 +1,20 @@
+# X90: a member that accepted no connections was elected and kept leading
+
+**Found by** an independent black-box test of the election, run by a model.
+
+**Symptom.** Behind a firewall that dropped new connections, or after SIGTERM to its postmaster, a standby stayed healthy. It
+won the next election, committed nothing, and never resigned.
+
+**Cause.** Everything used connections that were already open. A primary also waited without limit for standbys that had not
+caught up, on the assumption that any other primary would wait too.
+
+**Fix.** `ServerWatchdog` pings every running PostgreSQL once a second, and the status carries the failures. A member that no
+majority can reach is no candidate, and resigns. A server that rejects its own pings restarts. Resigning alone would not have
+been enough: its promotion gives the member the highest position, which the others cannot fetch. That stall remains if the
+firewall appears within 3 s before the election and the others are no caught-up majority; electing without that position
+would give up the tolerance of an old disk.
+
+**Cost.** Each server gets one unauthenticated connection a second from each member.
+
+**Tests.** `test_server_that_rejects_new_connections_is_restarted`, `test_primary_to_which_no_member_can_connect_resigns`,
+`MemberIsEligibleOnlyIfAMajorityCanConnectToIt`.
