@@ -17,6 +17,7 @@
 #include "common/random.h"
 #include "common/strict_json.h"
 #include "http/cancellation.h"
+#include "node/visible_entry.h"
 
 namespace fta::admin {
 namespace {
@@ -142,11 +143,19 @@ void add_user_route(const node::NodeContext& context, const char* target, Permis
   context.add_route("POST", target, Permission::authenticated,
                     [&context, permission](http::Exchange& exchange, const auth::Principal& principal) -> Status {
                       auto operation = FTA_TRY(read_operation<Operation>(exchange, principal, Effect::none));
-                      if constexpr (requires { operation.file_id; })
-                        operation.file_id = {};  // An id would bypass the check of the path.
                       FTA_TRY(principal.require_permission(permission, operation.path));
                       return exchange.respond_json(FTA_TRY(context.get_catalog().call(operation)));
                     });
+}
+
+// Ignores LookUpEntry::file_id, which would bypass the check of the path.
+void add_stat_route(const node::NodeContext& context) {
+  const auto handle = [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
+    const auto operation = FTA_TRY(read_operation<catalog::LookUpEntry>(exchange, principal, Effect::none));
+    return exchange.respond_json(FTA_TRY(
+        node::look_up_visible_entry(context.get_catalog(), principal, operation.path, operation.include_details)));
+  };
+  context.add_route("POST", kStatTarget, Permission::authenticated, handle);
 }
 
 // Serves operators too, whose tokens need not have a storage scope.
@@ -241,7 +250,7 @@ Status start_admin_api(const node::NodeContext& context) {
   add_deleted_copy_route(context);
   add_operator_routes<ListRevocations>(context, Effect::none);
   add_operator_routes<RevokeTokens, RemoveRevocation>(context, Effect::change);
-  add_user_route<LookUpEntry>(context, kStatTarget);
+  add_stat_route(context);
   add_user_route<ListDirectory>(context, kListTarget);
   add_user_route<GetDirectoryUsage>(context, kUsageTarget);
   add_user_route<CheckDelete>(context, kCheckDeleteTarget, Permission::modify);

@@ -6,6 +6,7 @@
 
 #include "common/path.h"
 #include "common/random.h"
+#include "node/visible_entry.h"
 
 namespace fta::gateway {
 
@@ -27,12 +28,7 @@ Result<bool> Call::forbids_overwrite() const {
 }
 
 Result<catalog::Entry> Call::look_up_visible_entry() const {
-  if (!principal.has_permission_at_or_below(auth::Permission::stat, path)) {
-    FTA_TRY(principal.require_permission(auth::Permission::stat, path));
-  }
-  catalog::Entry entry = FTA_TRY(gateway.get_catalog().call(catalog::LookUpEntry{.path = path}));
-  if (!entry.is_directory) FTA_TRY(principal.require_permission(auth::Permission::stat, path));
-  return entry;
+  return node::look_up_visible_entry(gateway.get_catalog(), principal, path);
 }
 
 Status Call::respond_with_error(const Error& error, std::optional<int> status) const {

@@ -127,3 +127,24 @@ def test_lost_file_count_has_no_cap(catalog):
         pass
     check_lost_paths(catalog, paths)
     catalog.delete("/lost")
+
+
+@pytest.mark.parametrize("is_unloadable", [True, False])
+def test_pin_outlasts_a_failed_second_recall(catalog, is_unloadable):
+    file_id = catalog.put("/f")
+    catalog.archive()
+    catalog.stage("/f")
+    for node in catalog.buffers:
+        catalog.require("expire_node", **node)
+    waiting_id = catalog.stage("/f")
+    if is_unloadable:
+        catalog.query("UPDATE tapes SET failed_load_count = 4, failed_at_s = fta.get_time()")
+    for _ in range(0 if is_unloadable else 6):
+        catalog.query("UPDATE tapes SET retry_at_s = NULL")
+        fail_mount(catalog, catalog.get_value("SELECT tape_id FROM recall_jobs"), "read", file_id)
+    catalog.maintain()
+    assert catalog.get_stage_states(waiting_id) == {"/f": "failed"}
+    for node in catalog.buffers:
+        catalog.require("revive_node", **node)
+    catalog.maintain()
+    assert catalog.look_up("/f")["is_pinned"]

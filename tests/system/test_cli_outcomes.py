@@ -182,3 +182,10 @@ def test_remove_deletes_a_path_below_a_refused_one(shared_cluster, directory):
 def test_timeout_bounds_each_attempt(cluster):
     cluster.kill(*cluster.get_node_names("catalog"))
     assert cluster.run_fta("rm", "/file", "--timeout", "1s", check=False, timeout_s=28).returncode == 75
+
+
+def test_stat_shows_a_directory_above_the_scope(shared_cluster, directory):
+    write_files(shared_cluster, directory, "file")
+    token = shared_cluster.create_token("user", f"storage.read:{directory}/file/below")
+    assert [run_as_user(shared_cluster, token, *arguments, check=False).returncode
+            for arguments in [("stat", directory), ("ls", directory), ("stat", f"{directory}/file")]] == [0, 1, 1]

@@ -93,14 +93,15 @@ BEGIN
   SELECT replica_id, file_id, node_id FROM replicas WHERE file_id = ANY (file_ids);
 END $$;
 
--- Fails the waiting stage requests of the files, and drops their pins.
-CREATE FUNCTION fail_stage_files(file_ids bigint[], message text) RETURNS void LANGUAGE plpgsql AS $$
+-- Fails the waiting stage requests of the files. Their pins outlast a failed recall, because the replica can return.
+CREATE FUNCTION fail_stage_files(file_ids bigint[], message text, drops_pins boolean DEFAULT false) RETURNS void
+LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE stage_files
   SET file_id = NULL, pin_expires_at_s = NULL, finished_at_s = coalesce(finished_at_s, get_time()),
       state = CASE state WHEN 'submitted' THEN 'failed' ELSE state END,
       error = CASE state WHEN 'submitted' THEN message END
-  WHERE has_any_key(file_id, file_ids);
+  WHERE has_any_key(file_id, file_ids) AND (drops_pins OR state = 'submitted');
 END $$;
 
 -- The least read cost of a library or tape that cannot be read now. See LibraryCost in scheduler_operations.h.

@@ -16,7 +16,7 @@ BEGIN
     RAISE serialization_failure USING MESSAGE = 'a file became disputed during its purge';
   END IF;
   DELETE FROM recall_jobs WHERE has_any_key(file_id, file_ids);
-  PERFORM fail_stage_files(file_ids, 'the file does not exist: it was deleted');
+  PERFORM fail_stage_files(file_ids, 'the file does not exist: it was deleted', true);
   WITH removed AS (DELETE FROM replicas WHERE has_any_key(file_id, file_ids) RETURNING *)
   INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order)
   SELECT replica_id, file_id, node_id, true FROM removed;

@@ -128,6 +128,7 @@ BEGIN
   file_ids := lock_files(ARRAY(
     SELECT file_id FROM recall_jobs job
     WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM unloadable_tapes)) AND user_name <> '' AND has_no_loadable_copy(job)
+          AND (SELECT is_waiting FROM file_states WHERE file_id = job.file_id)
     LIMIT (request->>'limit')::int));
   file_ids := ARRAY(SELECT file_id FROM recall_jobs job WHERE file_id = ANY (file_ids) AND has_no_loadable_copy(job));
   PERFORM fail_stage_files(file_ids,
