@@ -11,6 +11,20 @@
 namespace fta::cli {
 namespace {
 
+// Returns the error message for a value of --scope, or "". A node ignores unknown words, so the rest of a path with a
+// space would grant another directory.
+std::string check_scopes(const std::string& text) {
+  std::vector<std::string> words;
+  for (const std::string& word : boost::split(words, text, boost::is_space(), boost::token_compress_on)) {
+    const auto grants = auth::parse_scopes(word);
+    if (!grants) return grants.error().message;
+    if (!grants->empty()) continue;
+    return fmt::format("{:?} is not one of storage.{{read,create,modify,stage,poll}}:/PATH and fta.admin{}", word,
+                       words.size() > 1 ? "; write a space in PATH as %20" : "");
+  }
+  return "";
+}
+
 void add_create_command(CLI::App& token, CommandSet& commands) {
   auto& claims = commands.make_options<auth::TokenClaims>() = {.lifetime_s = 86'400};
   auto& scopes = commands.make_options<std::vector<std::string>>();
@@ -22,13 +36,8 @@ void add_create_command(CLI::App& token, CommandSet& commands) {
         fmt::print("{}\n", FTA_TRY(FTA_TRY(mark_as_local(auth::TokenAuthority::load(config)))->create_token(claims)));
         return {};
       });
-  const auto check_scope = [](const std::string& scope) -> std::string {
-    const auto grants = auth::parse_scopes(scope);
-    if (!grants) return grants.error().message;
-    return grants->empty() ? scope + " is not one of storage.{read,create,modify,stage,poll}:/PATH and fta.admin" : "";
-  };
   create.add_option("--subject", claims.subject, "The user's name")->required();
-  create.add_option("--scope", scopes, "Such as storage.read:/data or fta.admin")->required()->check(check_scope);
+  create.add_option("--scope", scopes, "Such as storage.read:/data or fta.admin")->required()->check(check_scopes);
   create.add_option("--lifetime", claims.lifetime_s, "Default: 1d")->transform(make_unit_parser("lifetime_s"));
 }
 

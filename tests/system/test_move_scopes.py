@@ -1,4 +1,4 @@
-"""A move gives its caller no permission on a file that it lacked."""
+"""Neither a move nor a mistyped scope gives a token an unintended permission."""
 
 import pytest
 
@@ -31,3 +31,10 @@ def test_move_adds_no_permission(shared_cluster, directory, scopes, source, dest
                                       headers={"Destination": directory + destination})
     assert response.status_code == expected_status, response.text
     assert shared_cluster.get(f"{directory}/raw/run/file").status_code == (404 if response.ok else 200)
+
+
+def test_scope_with_a_space_in_its_path_is_refused(shared_cluster):
+    for scope in ("storage.modify:/data/run 7", "storage.modify:/data/run "):
+        result = shared_cluster.run_fta("token", "create", "--subject=alice", "--scope", scope, check=False)
+        assert result.returncode != 0 and "%20" in result.stderr and not result.stdout
+    assert shared_cluster.create_token("alice", "storage.modify:/data/run%207 storage.read:/data")
