@@ -7,6 +7,7 @@
 
 #include "cli/command_set.h"
 #include "common/standard_streams.h"
+#include "http/tls_context.h"
 #include "launcher/commands.h"
 
 namespace fta::cli {
@@ -29,9 +30,10 @@ std::vector<std::string> reorder_arguments(std::vector<std::string> arguments) {
 int report_outcome(const Status& outcome) {
   if (outcome) return EXIT_SUCCESS;
   const Error& error = outcome.error();
-  const char* advice = error.code == ErrorCode::unauthenticated ? " (check BEARER_TOKEN)"
-                       : error.code == ErrorCode::buffer_full   ? " (the buffer drains to tape; try again later)"
-                                                                : "";
+  const char* advice = http::is_certificate_error(error)          ? " (check FTA_CA_FILE)"
+                       : error.code == ErrorCode::unauthenticated ? " (check BEARER_TOKEN)"
+                       : error.code == ErrorCode::buffer_full     ? " (the buffer drains to tape; try again later)"
+                                                                  : "";
   print_diagnostic(fmt::format("fta: {}{}\n", escape_lines_for_terminal(error.message), advice));
   return error.is_retryable() ? kRetryableExitStatus : EXIT_FAILURE;
 }

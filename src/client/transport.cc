@@ -1,9 +1,11 @@
 #include "client/transport.h"
 
 #include <cmath>
+#include <set>
 
 #include "common/clock.h"
 #include "common/random.h"
+#include "http/tls_context.h"
 
 namespace fta::client {
 namespace {
@@ -64,6 +66,7 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
   const int immediate_count = timeout_s > 0 ? std::min<int>(kImmediateAttemptCount, options_.endpoints.size()) : 1;
   double deadline_s = get_monotonic_s() + timeout_s;
   size_t endpoint_index = options.shares_endpoint ? shared_endpoint_index_.load() : next_endpoint_index_++;
+  std::set<size_t> unverified_indexes;
   for (int index = 0;; ++index, ++endpoint_index) {
     endpoint_index = select_endpoint(endpoint_index);
     if (options.shares_endpoint) shared_endpoint_index_ = endpoint_index;
@@ -83,6 +86,10 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
     const bool is_node_failure = error.code == ErrorCode::unavailable || error.code == ErrorCode::timeout;
     // A node that cost a long wait is avoided for longer.
     if (is_node_failure) avoided_until_s_[endpoint_index] = now_s + kAvoidanceS + std::min(now_s - started_at_s, 60.);
+    if (http::is_certificate_error(error) && attempt.redirect_count == 0) unverified_indexes.insert(endpoint_index);
+    // This client's authorities are wrong, which no retry changes.
+    if (unverified_indexes.size() == options_.endpoints.size())
+      return make_error(ErrorCode::unauthenticated, "{}", error.message);
     if (options.on_attempt_error && !options.on_attempt_error(error, index)) return status;
     if (attempt.is_final || !error.is_retryable() || timeout_s <= 0) return status;
     if (attempt.has_progressed) deadline_s = now_s + timeout_s;

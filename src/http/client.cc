@@ -1,5 +1,7 @@
 #include "http/client.h"
 
+#include <sys/resource.h>
+
 #include <deque>
 #include <mutex>
 
@@ -34,6 +36,7 @@ class ConnectionPool {
       if (found == idle_connections_.end() || found->second.empty()) return nullptr;
       IdleConnection idle = std::move(found->second.back());
       found->second.pop_back();
+      --idle_count_;
       lock.unlock();
       if (idle.is_usable()) return std::move(idle.connection);
     }
@@ -42,9 +45,14 @@ class ConnectionPool {
   void return_connection(const Url& url, std::unique_ptr<Connection> connection) {
     const double now_s = get_monotonic_s();
     const std::lock_guard lock(mutex_);
+    if (idle_count_ >= max_idle_count_) return;
     auto& connections = idle_connections_[get_origin(url)];
     connections.push_back({std::move(connection), now_s + kMaxIdleS});
-    if (connections.size() > options_.max_idle_connections_per_host) connections.pop_front();
+    if (connections.size() > options_.max_idle_connections_per_host) {
+      connections.pop_front();
+    } else {
+      ++idle_count_;
+    }
     if (!sweeper_.joinable()) {
       sweeper_ = run_periodically(kSweepIntervalS, [this](const std::stop_token&) { close_unusable_connections(); });
     }
@@ -74,12 +82,20 @@ class ConnectionPool {
     bool is_usable() const { return get_monotonic_s() < expiry_s && !connection->get_socket().is_readable(); }
   };
 
+  // Leaves most descriptors to files and to the requests in progress.
+  static size_t get_max_idle_count() {
+    rlimit limit{};
+    FTA_CHECK(::getrlimit(RLIMIT_NOFILE, &limit) == 0);
+    return limit.rlim_cur / 4;
+  }
+
   static Origin get_origin(const Url& url) { return {url.is_tls, url.host, url.port}; }
 
   // Without it, a connection that the server has closed would stay in CLOSE_WAIT until the next request to that server.
   void close_unusable_connections() {
     const std::lock_guard lock(mutex_);
-    for (auto& entry : idle_connections_) std::erase_if(entry.second, std::not_fn(&IdleConnection::is_usable));
+    for (auto& entry : idle_connections_)
+      idle_count_ -= std::erase_if(entry.second, std::not_fn(&IdleConnection::is_usable));
     std::erase_if(idle_connections_, [](const auto& entry) { return entry.second.empty(); });
   }
 
@@ -89,6 +105,8 @@ class ConnectionPool {
   std::mutex mutex_;
   std::string bearer_token_ = options_.bearer_token;
   std::map<Origin, std::deque<IdleConnection>> idle_connections_;
+  const size_t max_idle_count_ = get_max_idle_count();
+  size_t idle_count_ = 0;
   std::jthread sweeper_;  // Starts with the first idle connection.
 };
 

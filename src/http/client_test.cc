@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <cstdlib>
 #include <filesystem>
@@ -141,6 +142,20 @@ TEST_F(LoopbackTest, ClosesAnIdleConnectionThatTheServerHasClosed) {
   EXPECT_TRUE(wait_until([&] { return count_descriptors() == initial_count; }));
 }
 
+TEST_F(ClientTest, IdleConnectionsLeaveMostDescriptorsFree) {
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit low_limit{64, limit.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  const Client limited_client;
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  std::vector<std::unique_ptr<Stream>> streams(40);
+  for (auto& stream : streams) stream = limited_client.open_download({.url = get_url("/echo")}).value();
+  EXPECT_EQ(server->get_connection_count(), 40);
+  streams.clear();
+  EXPECT_TRUE(wait_until([&] { return server->get_connection_count() == 16; }));
+}
+
 class TlsTest : public LoopbackTest {
  protected:
   ~TlsTest() override { std::filesystem::remove_all(directory); }
@@ -154,6 +169,10 @@ class TlsTest : public LoopbackTest {
         alternative_name, directory);
     ASSERT_EQ(std::system(command.c_str()), 0);
     restart_server({.tls_certificate_file = certificate_file, .tls_key_file = directory + "/key.pem"});
+  }
+
+  static bool has_certificate_error(const Result<Response>& response) {
+    return get_error_code(response) == ErrorCode::unavailable && is_certificate_error(response.error());
   }
 
   std::string get_tls_url(std::string_view host) const {
@@ -180,14 +199,14 @@ TEST_F(TlsTest, TransfersLargeBodies) {
 TEST_F(TlsTest, VerifiesAuthorityAndHost) {
   start_tls_server("DNS:localhost");
   EXPECT_TRUE(trusting_client.send({.url = get_tls_url("localhost")}));
-  EXPECT_EQ(get_error_code(trusting_client.send({.url = get_tls_url("127.0.0.1")})), ErrorCode::unauthenticated);
-  EXPECT_EQ(get_error_code(client.send({.url = get_tls_url("localhost")})), ErrorCode::unauthenticated);
+  EXPECT_TRUE(has_certificate_error(trusting_client.send({.url = get_tls_url("127.0.0.1")})));
+  EXPECT_TRUE(has_certificate_error(client.send({.url = get_tls_url("localhost")})));
   EXPECT_EQ(get_error_code(client.send({.url = get_url("/echo")})), ErrorCode::unavailable);
 }
 
 TEST_F(TlsTest, RejectsACertificateForAnotherName) {
   start_tls_server("DNS:other.invalid");
-  EXPECT_EQ(get_error_code(trusting_client.send({.url = get_tls_url("localhost")})), ErrorCode::unauthenticated);
+  EXPECT_TRUE(has_certificate_error(trusting_client.send({.url = get_tls_url("localhost")})));
 }
 
 TEST_F(TlsTest, ReportsAMissingCertificateFile) {

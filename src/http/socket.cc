@@ -161,7 +161,7 @@ Status Socket::start_tls(const TlsContext& context, const std::string& expected_
   const auto result =
       run_tls_call("TLS handshake with", [&] { return is_client ? SSL_connect(tls_) : SSL_accept(tls_); });
   if (const long verify_result = SSL_get_verify_result(tls_); verify_result != X509_V_OK) {
-    return make_error(ErrorCode::unauthenticated, "verify the certificate of {}: {}", peer_name_,
+    return make_error(ErrorCode::unavailable, "{}{}: {}", kCertificateErrorPrefix, peer_name_,
                       X509_verify_cert_error_string(verify_result));
   }
   if (!result) return tl::unexpected(result.error());

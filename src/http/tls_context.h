@@ -54,6 +54,10 @@ Result<TlsContext> create_client_tls_context(const std::string& ca_path);
 // Makes a client accept only a certificate for `host`, a name or an address. Returns false if `host` is invalid.
 bool expect_tls_host(SSL* tls, const std::string& host);
 
+// A server whose certificate is not verified is `unavailable`, because the request can succeed on another one.
+inline constexpr std::string_view kCertificateErrorPrefix = "verify the certificate of ";
+inline bool is_certificate_error(const Error& error) { return error.message.starts_with(kCertificateErrorPrefix); }
+
 // Describes and clears this thread's OpenSSL error.
 std::string describe_tls_error();
 

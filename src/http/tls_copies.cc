@@ -23,12 +23,13 @@ Result<File> create_memory_file(std::string_view content) {
 }  // namespace
 
 // The check reads a snapshot, because an original can change at any time.
-Result<TlsContents> read_usable_tls_files(Settings settings, const NodeConfig& node) {
+Result<TlsContents> read_usable_tls_files(const Settings& originals, const NodeConfig& node) {
+  Settings settings;
   TlsContents contents;
   std::vector<File> snapshots;
   for (const auto& [setting, name] : kTlsCopies) {
-    if ((settings.*setting).empty()) continue;
-    contents[name] = FTA_TRY(read_file(settings.*setting));
+    if ((originals.*setting).empty()) continue;
+    contents[name] = FTA_TRY(read_file(originals.*setting));
     snapshots.push_back(FTA_TRY(create_memory_file(contents[name])));
     settings.*setting = get_descriptor_path(snapshots.back().get_descriptor());
   }

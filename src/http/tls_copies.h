@@ -19,7 +19,7 @@ inline constexpr std::array kTlsCopies = {std::pair(&Settings::tls_certificate_f
 using TlsContents = std::map<std::string, std::string>;  // By the name of the copy.
 
 // Fails unless a peer with these files could connect to `node` with them.
-Result<TlsContents> read_usable_tls_files(Settings settings, const NodeConfig& node);
+Result<TlsContents> read_usable_tls_files(const Settings& originals, const NodeConfig& node);
 
 // Writes only the files that differ.
 Status write_tls_copies(const std::filesystem::path& directory, const TlsContents& contents);

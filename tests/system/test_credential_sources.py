@@ -12,7 +12,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, utils
 
-from harness import DEFAULT_SETTINGS, get_json, wait_until
+from harness import DEFAULT_SETTINGS, get_json, run_fta, wait_until
 from test_credentials import create_self_signed_certificate, fetch_served_certificates
 
 ISSUER = "https://issuer.invalid/"
@@ -98,6 +98,20 @@ def test_signing_key_with_a_wrong_private_number_is_refused(cluster):
     assert result.returncode != 0 and "does not match" in result.stderr
     wait_until(lambda: cluster.list_alarm_sources("does not match") >= set(cluster.get_node_names("buffer")))
     cluster.write_file("/file", b"content")
+
+
+@pytest.mark.settings(catalog_members=1)
+def test_command_skips_an_endpoint_with_an_unverified_certificate(cluster, key_server):
+    unverified_url = f"https://127.0.0.1:{key_server.server_port}"
+
+    def list_root(*endpoints):
+        environment = {"FTA_ENDPOINT": ",".join(endpoints), "BEARER_TOKEN": cluster.admin_token}
+        return run_fta("ls", "/", env=environment, check=False)
+
+    # A command begins with a random endpoint.
+    assert {list_root(*[unverified_url] * 3, cluster.endpoints[0]).returncode for _ in range(10)} == {0}
+    result = list_root(unverified_url, unverified_url)
+    assert result.returncode == 1 and "verify the certificate" in result.stderr
 
 
 class TlsCluster:
