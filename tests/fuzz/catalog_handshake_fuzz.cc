@@ -1,6 +1,7 @@
 // Sends the input to both ends of a catalog connection that has not authenticated, over loopback.
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <openssl/crypto.h>
 #include <unistd.h>
 
 #include "catalog/protocol.h"
@@ -71,6 +72,7 @@ void check_client(http::EventLoop& loop, std::string_view input) {
 }  // namespace
 
 void check_input(std::string_view input) {
+  OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr);  // So that its cleanup at exit follows that of the loop.
   static http::EventLoop loop(1);
   check_server(loop, input);
   check_client(loop, input);

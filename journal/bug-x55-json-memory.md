@@ -1,0 +1,16 @@
+# X55: JSON bodies take 47 times their size
+
+**Found by.** An independent black-box test of access control, run by a model.
+
+**Symptom.** With any token, one refused body of 64 MiB took 3.1 GB in a gateway, which kept that memory.
+
+**Cause.** The budget counted only the body's bytes. The whole tree was built and copied before the scope and the item count
+were checked, and glibc kept the freed memory in each thread's arena.
+
+**Fix.** Bulk calls check the scope, validate and count in a pass that builds nothing, and then build one item at a time.
+What a handler keeps is charged to a second budget of 512 MiB, and a large request ends with `malloc_trim`. Two first
+versions exceeded the budgets: a body that grew by reallocation left its copies resident (539 MiB for a budget of 256), and a
+refused request returned its charge before its memory (1,030 MiB for 768). A body is now parsed twice, and fewer maximal
+calls run at once. A stage request of a million files peaked at 356 MiB.
+
+**Test.** `test_body_memory.py`, `PathListsTest`, `ServerTest.LimitsTheMemoryOfParsedBodies` and `bulk_items_fuzz`.
