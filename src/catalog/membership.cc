@@ -154,11 +154,13 @@ void Membership::send_heartbeat() {
     report.alarms.insert(report.alarms.end(), process_alarms_.begin(), process_alarms_.end());
   }
   if (has_save_failed_) report.alarms.push_back("cannot write " + state_path_.native());
+  const double sent_at_s = get_monotonic_s();
   const Result<HeartbeatAnswer> response = deliver_report(report);
   if (response) {
     if (response->unix_time_s > 0)
       catalog_clock_offset_s_ = static_cast<double>(response->unix_time_s) - get_monotonic_s();
     revocations_version_ = response->revocations_version;
+    heartbeat_sent_at_s_ = sent_at_s;
     has_orders_ = response->has_orders;
     if (response->has_node_changes) wake_ups_.notify_listeners(WakeUp::nodes);
     return;

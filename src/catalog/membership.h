@@ -69,6 +69,8 @@ class Membership {
 
   // HeartbeatAnswer::revocations_version of the last heartbeat. Negative until one has been answered.
   int64_t get_revocations_version() const { return revocations_version_; }
+  // The monotonic time at which the last answered heartbeat was sent. That version is at least as new.
+  double get_heartbeat_sent_at_s() const { return heartbeat_sent_at_s_; }
   // The primary's Unix time less get_monotonic_s(), to about a second. Zero until a heartbeat has told it.
   double get_catalog_clock_offset_s() const { return catalog_clock_offset_s_; }
 
@@ -97,6 +99,7 @@ class Membership {
   std::atomic<bool> has_orders_ = false;
   std::atomic<double> woken_at_s_ = 0;
   std::atomic<int64_t> revocations_version_ = -1;
+  std::atomic<double> heartbeat_sent_at_s_ = 0;
   std::atomic<double> catalog_clock_offset_s_ = 0;
   std::atomic<bool> has_save_failed_ = false;
   std::filesystem::path state_path_;

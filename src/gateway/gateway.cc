@@ -43,7 +43,10 @@ Result<std::shared_ptr<const auth::Principal>> authenticate_request(const Gatewa
   const std::string_view signature = request.get_parameter(kSignatureParameter);
   if (principal || signature.empty()) return principal;
   const std::string path = FTA_TRY(normalize_path(request.path));
-  auth::Principal signer = FTA_TRY(gateway.context.tokens.verify_url(signature, request.method, path));
+  const auto verify_url = [&] { return gateway.context.tokens.verify_url(signature, request.method, path); };
+  FTA_TRY(verify_url());  // Only a valid signature may wait.
+  FTA_TRY(gateway.context.refresh_revocations());
+  auth::Principal signer = FTA_TRY(verify_url());
   signer.grants = {{auth::Permission::read, path}};
   node::record_principal(exchange, signer);
   return std::make_shared<const auth::Principal>(std::move(signer));

@@ -1,6 +1,7 @@
 #include "node/context.h"
 
 #include "node/addressing.h"
+#include "node/credentials.h"
 
 namespace fta::node {
 
@@ -9,13 +10,21 @@ void record_principal(http::Exchange& exchange, const auth::Principal& principal
   exchange.get_record().token_id = principal.token_id;
 }
 
+Status NodeContext::refresh_revocations() const { return credentials.refresh_revocations(membership); }
+
 Result<std::shared_ptr<const auth::Principal>> NodeContext::authenticate_request(http::Exchange& exchange) const {
-  const auto authenticate = [&authority = tokens, &exchange] {
-    return authority.authenticate_bearer(exchange.get_request().headers.get("Authorization"));
-  };
-  auto principal = FTA_TRY(authenticate());
+  const std::string_view authorization = exchange.get_request().headers.get("Authorization");
+  auto principal = FTA_TRY(tokens.authenticate_bearer(authorization));
   record_principal(exchange, *principal);
-  exchange.set_credential_check([authenticate] { return authenticate().map([](const auto&) {}); });
+  const std::string& path = exchange.get_request().path;
+  // Calls between nodes and a node's own metrics must work without the catalog.
+  const bool needs_catalog = !path.starts_with("/api/internal/") && path != "/metrics";
+  exchange.set_credential_check([*this, authorization, needs_catalog]() -> Status {
+    if (needs_catalog) FTA_TRY(refresh_revocations());
+    FTA_TRY(tokens.authenticate_bearer(authorization));
+    return {};
+  });
+  FTA_TRY(exchange.check_credential());
   return principal;
 }
 

@@ -13,6 +13,8 @@
 
 namespace fta::node {
 
+class Credentials;
+
 // Everything here is thread-safe and outlives the roles. The node listens only after every start function has returned.
 struct NodeContext {
   const ClusterConfig& config;
@@ -22,12 +24,16 @@ struct NodeContext {
   const http::Client& client;  // Sends the node's fta.internal token: only for the cluster's own nodes.
   const auth::TokenAuthority& tokens;
   prometheus::Registry& metrics;
+  Credentials& credentials;
 
   catalog::Catalog& get_catalog() const { return membership.get_catalog(); }
 
   // Verifies the request's bearer token, now and in Exchange::check_credential, and records its user for the access
   // log.
   Result<std::shared_ptr<const auth::Principal>> authenticate_request(http::Exchange& exchange) const;
+
+  // Call before accepting a user's credential. After a partition or a pause, it waits for the current revocations.
+  Status refresh_revocations() const;
 
   // Adds a route (see Router::add_route) that requires `permission` on "/".
   void add_route(std::string method, std::string path, auth::Permission permission,

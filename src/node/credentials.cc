@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/revocation_operations.h"
+#include "common/clock.h"
 #include "node/addressing.h"
 
 namespace fta::node {
@@ -20,12 +21,26 @@ Status Credentials::refresh_keys() {
 }
 
 Status Credentials::refresh_revocations(catalog::Membership& membership) {
+  const double called_at_s = get_monotonic_s();
+  const double min_time_s = called_at_s - 2 * settings_.heartbeat_interval_s;
+  const auto is_current = [&] {
+    const bool is_recent = std::max(membership.get_heartbeat_sent_at_s(), load_started_at_s_.load()) >= min_time_s;
+    tokens_.set_url_clock_offset(membership.get_catalog_clock_offset_s());
+    return is_recent && membership.get_revocations_version() == revocations_version_;
+  };
+  if (is_current()) return {};
+  // ThreadSanitizer does not intercept the wait on the steady clock.
+  const std::unique_lock lock(load_mutex_, std::chrono::system_clock::now() + Seconds(settings_.catalog_wait_s));
+  if (is_current()) return {};
+  if (!lock) return make_error(ErrorCode::unavailable, "the catalog is unavailable: it has not listed the revocations");
+  const double started_at_s = get_monotonic_s();
   const int64_t version = membership.get_revocations_version();
   if (version < 0) return make_error(ErrorCode::unavailable, "no heartbeat has been answered yet");
-  tokens_.set_url_clock_offset(membership.get_catalog_clock_offset_s());
-  if (version == revocations_version_) return {};
-  tokens_.set_revocations(FTA_TRY(membership.get_catalog().call(catalog::ListRevocations{})));
+  const catalog::UserScope cluster_scope("");
+  tokens_.set_revocations(FTA_TRY(membership.get_catalog().call(
+      catalog::ListRevocations{}, called_at_s + settings_.catalog_wait_s - started_at_s)));
   revocations_version_ = version;
+  load_started_at_s_ = started_at_s;
   return {};
 }
 

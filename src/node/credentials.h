@@ -1,30 +1,35 @@
 // Keeps a node's signing keys, its own token and its copy of the revocations current.
 #pragma once
 
+#include <cmath>
+
 #include "auth/token_authority.h"
 #include "catalog/membership.h"
 #include "http/client.h"
 
 namespace fta::node {
 
-// Each method belongs to one thread at a time, and does no I/O beyond one stat(2) unless something has changed.
+// No method does I/O beyond one stat(2) unless something has changed.
 class Credentials {
  public:
-  Credentials(std::string node_name, auth::TokenAuthority& tokens, http::Client& client)
-      : node_name_(std::move(node_name)), tokens_(tokens), client_(client) {}
+  Credentials(std::string node_name, const Settings& settings, auth::TokenAuthority& tokens, http::Client& client)
+      : node_name_(std::move(node_name)), settings_(settings), tokens_(tokens), client_(client) {}
 
-  // Reloads the key file, and gives the client an fta.internal token from the active key.
+  // Reloads the key file, and gives the client an fta.internal token from the active key. For one thread.
   Status refresh_keys();
-  // Takes the catalog's clock from the last heartbeat, and loads the list if that announced another version. Fails with
-  // `unavailable` before the first one.
+  // Returns once the list has every revocation that is older than two heartbeat intervals, or fails after
+  // catalog_wait_s. Also takes the catalog's clock from the last heartbeat. Thread-safe.
   Status refresh_revocations(catalog::Membership& membership);
 
  private:
   const std::string node_name_;
+  const Settings& settings_;
   auth::TokenAuthority& tokens_;
   http::Client& client_;
   std::string active_key_id_;
-  int64_t revocations_version_ = 0;
+  std::timed_mutex load_mutex_;
+  std::atomic<int64_t> revocations_version_ = 0;
+  std::atomic<double> load_started_at_s_ = -HUGE_VAL;  // Of the last successful load.
 };
 
 }  // namespace fta::node

@@ -53,7 +53,12 @@ double read_peak_resident_bytes() {
 
 void add_monitoring_routes(const NodeContext& context) {
   for (const char* method : {"GET", "HEAD"}) {
-    context.router.add_route(method, "/healthz", [](http::Exchange& exchange) {
+    context.router.add_route(method, "/healthz", [&context](http::Exchange& exchange) -> Status {
+      const double silence_s = get_monotonic_s() - context.membership.get_heartbeat_sent_at_s();
+      if (exchange.get_request().get_parameter("catalog") == "connected" &&
+          silence_s > context.config.settings.lease_timeout_s) {
+        return make_error(ErrorCode::unavailable, "the catalog has answered no heartbeat for {:.0f} s", silence_s);
+      }
       return exchange.send_response({200, {{"Content-Type", "text/plain"}}, "ok\n"});
     });
   }
@@ -80,7 +85,8 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
   node->config_ = std::move(config);
   node->tokens_ = FTA_TRY(auth::TokenAuthority::load(node->config_));
   node->client_ = http::Client(make_client_options(node->config_));
-  FTA_TRY(node->credentials_.emplace(node_config.name, *node->tokens_, node->client_).refresh_keys());
+  FTA_TRY(node->credentials_.emplace(node_config.name, node->config_.settings, *node->tokens_, node->client_)
+              .refresh_keys());
   node->membership_ = FTA_TRY(catalog::Membership::join(node->config_, node->node_config_));
   const auto refresh_revocations = [&self = *node] {
     return self.credentials_->refresh_revocations(*self.membership_);
@@ -96,7 +102,7 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
   node->access_log_.emplace(log_prefix + ".jsonl", settings.access_log_max_bytes - anonymous_bytes);
   node->anonymous_log_.emplace(log_prefix + ".anonymous.jsonl", anonymous_bytes);
   node->context_.emplace(NodeContext{node->config_, node->node_config_, *node->membership_, node->router_,
-                                     node->client_, *node->tokens_, node->metrics_});
+                                     node->client_, *node->tokens_, node->metrics_, *node->credentials_});
   add_monitoring_routes(node->get_context());
   return node;
 }

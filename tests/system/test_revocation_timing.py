@@ -90,6 +90,23 @@ def test_revoked_token_changes_no_revocation_before_the_nodes_know(shared_cluste
     assert selection["name"] in names and "admin" not in names
 
 
+def test_gateway_that_missed_a_revocation_loads_it_before_it_acts(cluster):
+    cluster.write_file("/file", b"")
+    token = cluster.create_token("alice", "storage.read:/", "storage.modify:/")
+    cluster.pause("buffer-0")
+    assert cluster.request("POST", "/api/admin/revoke_tokens",
+                           json={"kind": "subject", "name": "alice", "is_blocked": True}).ok
+    wait_until(lambda: get_statuses(cluster, token, ["buffer-1"]) == {401})
+    time.sleep(1.5)  # The promise begins after two heartbeat intervals.
+    connections = {method: http.client.HTTPConnection(urllib.parse.urlsplit(cluster.endpoints[0]).netloc, timeout=60)
+                   for method in ("GET", "DELETE")}
+    for method, connection in connections.items():
+        connection.request(method, "/file", headers={"Authorization": f"Bearer {token}"})
+    cluster.resume("buffer-0")
+    assert [connection.getresponse().status for connection in connections.values()] == [401, 401]
+    assert cluster.get("/file").ok
+
+
 def test_subject_revocation_does_not_depend_on_the_issuing_clock(shared_cluster, make_clock_environment):
     def create_token(clock_offset):
         return shared_cluster.run_fta("token", "create", "--subject=alice", "--scope=storage.read:/",
