@@ -18,6 +18,9 @@ struct Call {
   // Returns the identity of this mutation (R2), from Idempotency-Key if the request has one.
   Result<catalog::RequestIdentity> get_identity() const;
 
+  // See catalog/replacement_operations.h.
+  bool deletes_after_failed_upload() const { return get_header("User-Agent").starts_with("rclone/"); }
+
   // True for "Overwrite: F".
   Result<bool> forbids_overwrite() const;
 

@@ -34,6 +34,16 @@ struct Gateway {
   QuotaCache quotas;
 
   const Settings& get_settings() const { return context.config.settings; }
+
+  // Sends `operation` now. If that fails, it is repeated in the background.
+  template <class Operation>
+  void record_or_retry(const Operation& operation) {
+    const auto record = [&catalog = get_catalog(), operation]() -> Status {
+      FTA_TRY(catalog.call(operation));
+      return {};
+    };
+    if (!record()) cleanups.add_task(record);
+  }
   catalog::Catalog& get_catalog() const { return context.get_catalog(); }
 };
 

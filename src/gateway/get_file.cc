@@ -85,14 +85,6 @@ Status check_resume(const Call& call, const catalog::Entry& entry) {
   return {};
 }
 
-void record_cut_read(Gateway& gateway, const catalog::RecordCutRead& operation) {
-  const auto record = [&catalog = gateway.get_catalog(), operation]() -> Status {
-    FTA_TRY(catalog.call(operation));
-    return {};
-  };
-  if (!record()) gateway.cleanups.add_task(record);
-}
-
 // The response begins with the first verified bytes, so that an earlier error still gets its own status.
 Status send_ranges(const Call& call, const catalog::Entry& entry, const std::vector<ByteRange>& ranges, int status) {
   http::Headers headers = make_entity_headers(entry);
@@ -121,7 +113,8 @@ Status send_ranges(const Call& call, const catalog::Entry& entry, const std::vec
     return exchange.write(std::array<std::string_view, 2>{part_head, data});
   });
   if (!sent && sent_bytes > 0 && ranges.size() == 1) {
-    record_cut_read(call.gateway, {describe_range(call, entry, ranges[0]), ranges[0].offset + sent_bytes});
+    call.gateway.record_or_retry(
+        catalog::RecordCutRead{describe_range(call, entry, ranges[0]), ranges[0].offset + sent_bytes});
   }
   if (!sent) return sent;
   return closing_delimiter.empty() ? Status() : exchange.write(closing_delimiter);

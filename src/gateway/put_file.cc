@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "buffer/placement.h"
+#include "catalog/replacement_operations.h"
 #include "common/checksum.h"
 #include "common/fault_point.h"
 #include "common/path.h"
@@ -292,6 +293,10 @@ int get_upload_status(const Error& error) {
 
 Status handle_put(const Call& call) {
   const auto outcome = receive_file(call);
+  if (!outcome && call.deletes_after_failed_upload() &&
+      call.principal.has_permission(auth::Permission::modify, call.path)) {
+    call.gateway.record_or_retry(catalog::RecordFailedReplacement{call.principal.subject, call.path});
+  }
   if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));
   return call.exchange.send_response(
       {201, {{"ETag", http::format_etag(outcome->file_id)}, {"Digest", http::format_digest(outcome->adler32)}}});

@@ -20,3 +20,12 @@ CREATE TABLE cut_reads (
 ) WITH (vacuum_truncate = off);
 CREATE INDEX ON cut_reads (reader_key);
 CREATE INDEX ON cut_reads (uptime_s);
+
+-- See failed_replacements.sql.
+CREATE TABLE failed_replacements (
+  file_id bigint NOT NULL,
+  user_name text NOT NULL,
+  uptime_s float8 NOT NULL
+) WITH (vacuum_truncate = off);
+CREATE INDEX ON failed_replacements (file_id);
+CREATE INDEX ON failed_replacements (uptime_s);

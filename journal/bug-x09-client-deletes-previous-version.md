@@ -1,0 +1,15 @@
+# X9: clients delete the previous version after a refused upload
+
+**Found by.** The project's own documentation, as a limit, and an independent black-box test of the clients, run by a model.
+
+**How it showed.** With a full buffer, `rclone copyto` and `gfal-copy -f` over an existing file left no version.
+
+**Cause.** Debian 12's clients were run against a stub server that answered PUT with 400, 401, 403, 404, 405, 409, 412, 423,
+500, 503, 504, 507 or a closed connection. rclone sent DELETE after every one. `gfal-copy -f` sent DELETE before the PUT.
+
+**Fix.** For rclone, the gateway records the file that a failed upload would have replaced, and refuses that user's DELETE of
+it for 30 s. The rule depends on `User-Agent`, because another client's DELETE after a refusal is meant. A gateway that dies
+records nothing. For gfal2 no fix is possible: its DELETE precedes any sign of an upload, and equals that of `gfal-rm`.
+
+**Test.** `test_refused_upload_keeps_the_previous_version` in `tests/system/test_client_defects.py`; its gfal2 case is an
+expected failure.

@@ -1,0 +1,27 @@
+-- See replacement_operations.h.
+
+CREATE FUNCTION get_cleanup_window_s() RETURNS float8 LANGUAGE sql IMMUTABLE RETURN 30;
+
+CREATE FUNCTION record_failed_replacement(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  row_limit CONSTANT int := 100;
+  id bigint := (resolve_path(request->>'path')).entry_id;
+  cutoff_s float8 := get_service_time() - get_cleanup_window_s();
+BEGIN
+  DELETE FROM failed_replacements WHERE ctid = ANY (ARRAY(
+    SELECT ctid FROM failed_replacements WHERE uptime_s < cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED));
+  INSERT INTO failed_replacements SELECT id, request->>'user', get_service_time() WHERE is_file_id(id);
+  RETURN '{}';
+END $$;
+
+CREATE FUNCTION check_cleanup_delete(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE id bigint := (resolve_path(request->>'path')).entry_id;
+BEGIN
+  PERFORM FROM failed_replacements
+  WHERE file_id = id AND user_name = request->>'user'
+        AND bypass_index(uptime_s) >= get_service_time() - get_cleanup_window_s();
+  IF NOT FOUND THEN RETURN '{}'; END IF;
+  RETURN make_error('precondition_failed', format(
+    '%s is a complete file, not the remains of the failed upload; it can be deleted %s s after that upload',
+    request->>'path', get_cleanup_window_s()));
+END $$;
