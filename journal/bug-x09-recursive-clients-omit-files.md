@@ -11,7 +11,7 @@ name `a b`, the href `a%20b` made gfal2 save it escaped and davix omit it; `a b`
 omit it.
 
 **Fix.** None yet. No answer makes these clients fail, and no href suits both. Left to try: 202 for a queued recall, which
-both seem to wait on but which other clients would take for the content, and an unescaped href for davix alone. Both would
+both repeat every 10 s but which other clients would take for the content, and an unescaped href for davix alone. Both would
 depend on `User-Agent`.
 
 **Test.** `test_recursive_download_is_complete_or_fails` in `tests/system/test_client_defects.py`, an expected failure.

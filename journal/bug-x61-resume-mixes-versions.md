@@ -15,3 +15,6 @@ cannot tell that from a new reader. Cost, not measured: one more batched catalog
 that does not start at 0.
 
 **Test.** The first two tests of `tests/system/test_interrupted_reads.py`.
+
+**A first version** also refused a range that ended beyond the cut response. The history checker's ordinary range reads met that
+on seeds 1104 and 4002. A range now counts as the rest only if it is open or has that response's end.

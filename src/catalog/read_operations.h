@@ -13,7 +13,7 @@ struct RequestedRange {
   std::string path;
   FileId file_id;
   int64_t start_offset = 0;
-  int64_t end_offset = 0;  // Exclusive.
+  int64_t end_offset = 0;  // Exclusive. INT64_MAX if the request names no end.
   FTA_FIELDS(RequestedRange, user, path, file_id, start_offset, end_offset)
 };
 

@@ -38,8 +38,8 @@ def test_unconditional_resume_of_a_replaced_file_is_refused(shared_cluster, dire
     assert isinstance(read.exception(), requests.RequestException) or len(read.result()) < 4 * MIB
     check_problem(read_range(f"{MIB}-"), 412, "replaced")
     other_token = cluster.create_token("other", "storage.read:/")
-    for response in (read_range(f"{MIB}-{2 * MIB}"), read_range("0-"), read_range(f"{MIB}-", token=other_token),
-                     read_range(f"{MIB}-", headers={"If-Range": etag})):
+    for response in (read_range(f"{MIB}-{2 * MIB}"), read_range(f"{MIB}-{9 * MIB}"), read_range("0-"),
+                     read_range(f"{MIB}-", token=other_token), read_range(f"{MIB}-", headers={"If-Range": etag})):
         assert response.status_code == 206
 
 

@@ -22,6 +22,7 @@ END $$;
 CREATE FUNCTION check_resumed_read(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   max_unreceived_bytes CONSTANT bigint := 64 << 20;  -- What sockets and proxies can discard of the bytes sent.
+  open_end_offset CONSTANT bigint := 9223372036854775807;
   key uuid := get_reader_key(request->'range');
   resume_offset bigint := request#>>'{range,start_offset}';
 BEGIN
@@ -29,7 +30,7 @@ BEGIN
   WHERE reader_key = key AND file_id <> (request#>>'{range,file_id}')::bigint
         AND bypass_index(uptime_s) >= get_service_time() - get_cut_read_lifetime_s()
         AND resume_offset > greatest(start_offset, cut_offset - max_unreceived_bytes) AND resume_offset <= cut_offset
-        AND (request#>>'{range,end_offset}')::bigint >= end_offset;
+        AND (request#>>'{range,end_offset}')::bigint IN (end_offset, open_end_offset);
   IF NOT FOUND THEN RETURN '{}'; END IF;
   RETURN make_error('precondition_failed', format(
     '%s was replaced since the interrupted read that this Range continues; read it from the start, or send If-Range',
