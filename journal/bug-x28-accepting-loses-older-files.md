@@ -10,9 +10,10 @@ became `LOST`. The same happened to files that the lost commits had archived and
 **Fix.** It reads the headers of each changed tape. Recorded segments that are still there stay, erased ones are detached, and
 verified new copies of the catalog's files are recorded, on an added tape too.
 
-**Still open.** A copy that a later class migration wrote to another pool does not fit the file's recorded class, and is only
-quarantined. Recording it needs the lost migration, and was not attempted.
+A copy that a later class migration wrote to another pool is recorded like one of a cancelled migration, so it stays until the
+copies of the file's recorded class have been rewritten. A first version left the loss of the erased tapes to the next library scan,
+and the scheduler dropped the only real copy before that; the command now records those losses itself.
 
 **Cost.** The command reads each newly recorded copy once, and copies tapes that it used to move.
 
-**Tests.** `tests/system/test_older_catalog.py`; `test_files_that_were_migrated_to_another_pool_later_stay` is expected to fail.
+**Tests.** The `test_files_*` tests of `tests/system/test_older_catalog.py`.

@@ -57,8 +57,11 @@ class Acceptance {
                                                  "UPDATE cluster SET cluster_id = cluster_id",
                                                  seen_incarnation, kIdMargin)));
     }
-    for (const std::string& library : host_.get_status().library_directories) {
-      FTA_TRY(accept_library(library, connection_, quarantine_));
+    const ClusterConfig& config = host_.get_config();
+    for (const disk::Disk& disk : host_.list_disks()) {
+      if (disk.owner.kind != catalog::DiskKind::library) continue;
+      const LibraryConfig& library = *std::ranges::find(config.libraries, disk.owner.name, &LibraryConfig::name);
+      FTA_TRY(accept_library(config, library, connection_, quarantine_));
     }
     if (quarantine_.is_dry_run) return {};
     // Until here, the nodes would halt again.

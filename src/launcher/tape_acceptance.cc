@@ -27,7 +27,9 @@ struct TapeContent {
              adopted)
 };
 
-Result<Segments> list_stored_segments(const tape::CartridgeReader& reader, int64_t start_position) {
+// Returns the copies of the catalog's files from start_position on, in position order.
+Result<Segments> list_known_segments(catalog::Connection& connection, const tape::CartridgeReader& reader,
+                                     int64_t start_position) {
   Segments stored;
   const Status listing = reader.list_files([&](int64_t position, const tape::FileHeader& header) -> Status {
     if (position < start_position) return {};
@@ -35,15 +37,7 @@ Result<Segments> list_stored_segments(const tape::CartridgeReader& reader, int64
     return {};
   });
   if (!listing && listing.error().code != ErrorCode::corrupt) FTA_TRY(listing);  // A crash leaves an incomplete file.
-  return stored;
-}
-
-// Returns the copies of the catalog's files from start_position on, in position order.
-Result<Segments> list_known_segments(catalog::Connection& connection, const tape::CartridgeReader& reader,
-                                     int64_t start_position) {
-  const Segments stored = FTA_TRY(list_stored_segments(reader, start_position));
-  return run_query(connection, fmt::format("SELECT fta.select_known_segments({}, $1)", reader.get_label().tape_id),
-                   {format_json(stored).c_str()})
+  return run_query(connection, "SELECT fta.select_known_segments($1)", {format_json(stored).c_str()})
       .and_then(parse_json<Segments>);
 }
 
@@ -112,32 +106,18 @@ Result<catalog::TapeInfo> read_tape_record(catalog::Connection& connection, cons
       .and_then(parse_json<catalog::TapeInfo>);
 }
 
-// Adds a tape that the catalog lacks, if it has a copy of one of the catalog's files. Returns true if it has.
-Result<bool> add_unrecorded_tape(catalog::Connection& connection, const fs::path& path, bool is_dry_run) {
+// Returns the id of a tape that the catalog lacks, if it has a copy of one of the catalog's files.
+Result<TapeId> find_needed_tape_id(catalog::Connection& connection, const fs::path& path,
+                                   const std::string& cluster_id) {
+  if (FTA_TRY(read_tape_record(connection, path)).tape_id) return TapeId();
   const Result<tape::CartridgeReader> reader = tape::CartridgeReader::open(path);
-  if (!reader || reader->get_label().cluster_id != FTA_TRY(run_query(connection, "SELECT cluster_id FROM cluster"))) {
-    return false;
-  }
-  const std::string stored = format_json(FTA_TRY(list_stored_segments(*reader, 0)));
-  const std::string name = path.stem();
-  const std::string sibling_id = FTA_TRY(run_query(
-      connection, "SELECT coalesce(fta.find_sibling_tape($1, $2)::text, '')", {name.c_str(), stored.c_str()}));
-  if (sibling_id.empty()) return false;
-  fmt::print("add {} to the catalog: it has copies of the catalog's files\n", path.string());
-  if (is_dry_run) return true;
-  const std::string sql = fmt::format("SELECT fta.add_unrecorded_tape({}, $1, {}, {})", reader->get_label().tape_id,
-                                      fs::file_size(path), sibling_id);
-  FTA_TRY(run_query(connection, sql, {name.c_str()}));
-  return true;
+  if (!reader || reader->get_label().cluster_id != cluster_id) return TapeId();
+  return FTA_TRY(list_known_segments(connection, *reader, 0)).empty() ? TapeId() : reader->get_label().tape_id;
 }
 
 Status accept_tape(const fs::path& path, catalog::Connection& connection, const Quarantine& quarantine) {
   const fs::path library = path.parent_path();
-  catalog::TapeInfo record = FTA_TRY(read_tape_record(connection, path));
-  if (!record.tape_id && FTA_TRY(add_unrecorded_tape(connection, path, quarantine.is_dry_run))) {
-    if (quarantine.is_dry_run) return {};
-    record = FTA_TRY(read_tape_record(connection, path));
-  }
+  const catalog::TapeInfo record = FTA_TRY(read_tape_record(connection, path));
   const File memory_file = FTA_TRY(File::open(tape::get_memory_path(library, path.stem()), O_RDWR | O_CREAT));
   tape::CartridgeState state = FTA_TRY(tape::read_cartridge_state(memory_file));
   const std::optional<TapeContent> content = FTA_TRY(find_newer_content(connection, path, record, state.memory));
@@ -168,13 +148,48 @@ Status accept_tape(const fs::path& path, catalog::Connection& connection, const 
   return memory_file.sync();
 }
 
+// A tape server would report them only after the scheduler can have dropped a newer copy in favour of one on them.
+Status report_blank_tapes(const LibraryConfig& library, catalog::Connection& connection) {
+  const std::string rows =
+      FTA_TRY(run_query(connection,
+                        "SELECT coalesce(json_agg(tapes), '[]') FROM tapes JOIN libraries USING (library_id) "
+                        "WHERE libraries.name = $1 AND live_file_count > 0",
+                        {library.name.c_str()}));
+  for (const catalog::TapeInfo& record : FTA_TRY(parse_json<std::vector<catalog::TapeInfo>>(rows))) {
+    const fs::path path = tape::get_tape_path(library.directory, record.name);
+    if (fs::exists(path) && fs::file_size(path) > 0) continue;
+    const catalog::ReportTapeLoss loss{record.tape_id, record.generation, 0};
+    FTA_TRY(run_query(connection, "SELECT fta.report_tape_loss($1)", {format_json(loss).c_str()}));
+  }
+  return {};
+}
+
 }  // namespace
 
-Status accept_library(const fs::path& library, catalog::Connection& connection, const Quarantine& quarantine) {
-  if (!fs::exists(library)) return {};  // It has never been started.
-  for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(library), {})) {
-    if (path.extension() == ".tape" && fs::file_size(path) > 0) FTA_TRY(accept_tape(path, connection, quarantine));
+Status accept_library(const ClusterConfig& config, const LibraryConfig& library, catalog::Connection& connection,
+                      const Quarantine& quarantine) {
+  if (!fs::exists(library.directory)) return {};  // It has never been started.
+  const std::string library_json = format_json(library);
+  const int64_t capacity_bytes = config.settings.tape_capacity_bytes;
+  bool has_added_tape = false;
+  for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(library.directory), {})) {
+    if (path.extension() != ".tape" || fs::file_size(path) == 0) continue;
+    if (const TapeId tape_id = FTA_TRY(find_needed_tape_id(connection, path, config.cluster_id))) {
+      fmt::print("add {} to the catalog: it has copies of the catalog's files\n", path.string());
+      if (quarantine.is_dry_run) continue;
+      const std::string sql = fmt::format("SELECT fta.add_unrecorded_tape($1, {}, {}, $2, {})", capacity_bytes, tape_id,
+                                          fs::file_size(path));
+      FTA_TRY(run_query(connection, sql, {library_json.c_str(), path.stem().c_str()}));
+      has_added_tape = true;
+    }
+    FTA_TRY(accept_tape(path, connection, quarantine));
   }
+  if (!quarantine.is_dry_run) FTA_TRY(report_blank_tapes(library, connection));
+  if (!has_added_tape) return {};
+  // A tape server creates the initial tapes only together with their library.
+  FTA_TRY(run_query(connection,
+                    fmt::format("SELECT fta.extend_library($1, {}, {})", capacity_bytes, library.tape_count),
+                    {library_json.c_str()}));
   return {};
 }
 

@@ -6,7 +6,6 @@ import signal
 
 import pytest
 
-import known_bugs
 from backup_harness import wait_for_all_backups
 from harness import wait_until
 from test_disk_identity import unmount
@@ -99,23 +98,28 @@ def test_files_that_were_repacked_later_stay(cluster):
     check_files(cluster, contents)
 
 
-@known_bugs.expect_failure("X28: a file that has since moved to another pool is lost when an older catalog is accepted")
-@pytest.mark.settings(tape_copies=1, libraries=1)
-def test_files_that_were_migrated_to_another_pool_later_stay(cluster):
+@pytest.mark.settings(tape_copies=1)
+@pytest.mark.parametrize("is_library_recorded", [True, False])
+def test_files_that_were_migrated_to_another_pool_later_stay(cluster, is_library_recorded):
+    cluster.run_fta("tape", "disable", *(tape["name"] for tape in cluster.run_fta_json("tape", "ls")
+                                         if tape["library"] == "library-1"))
     cluster.run_fta("pool", "create", "new")
-    cluster.run_fta("tape", "add", "--library=library-0", "--pool=new", "--count=3")
+    cluster.run_fta("tape", "add", "--library=library-1", "--pool=new", "--count=3")
     cluster.run_fta("class", "define", "new", "new")
-    cluster.evict(list(contents := write_files(cluster, "/older", 1)))
+    cluster.evict(list(contents := write_files(cluster, "/older")))
     end_backup(cluster)
     tapes = list_tapes(cluster, contents["/older/0"])
     cluster.run_fta("class", "migrate", "/older", "new")
     cluster.run_fta("tape", "retire", *tapes)
     wait_until(lambda: not tapes & list_tapes(cluster, contents["/older/0"]), description="the erasure")
     cluster.evict(list(contents))
-    accept_backup(cluster)
-    wait_until(lambda: cluster.get("/older/0").ok or cluster.get_locality("/older/0") == "LOST")
-    with known_bugs.check_promise():
-        assert cluster.read_file("/older/0") == contents["/older/0"]
+    restore_backup(cluster)
+    if not is_library_recorded:  # As if the inventory had got it after the backup.
+        cluster.query_catalog("UPDATE libraries SET name = 'former' WHERE name = 'library-1';"
+                              "DELETE FROM tapes WHERE starts_with(name, 'library-1')")
+    cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
+    cluster.up().wait_until_archived(list(contents))
+    check_files(cluster, contents)
 
 
 def test_acceptance_needs_every_disk_that_the_catalog_records(cluster):

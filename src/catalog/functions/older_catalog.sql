@@ -1,41 +1,44 @@
 -- For `fta cluster clear-halt --accept-older-catalog`, which calls these outside execute_batch while no node runs. The
 -- lost commits can have archived or repacked the catalog's files, whose bytes are then where only the tapes show.
 
--- Returns those of `stored`, an array of written_segment, that are a copy that a file needs in the pool of tape `id`.
-CREATE FUNCTION select_known_segments(id int, stored jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE
+-- Returns those of `stored`, an array of written_segment, that are copies of the catalog's files.
+CREATE FUNCTION select_known_segments(stored jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE
 SET search_path = fta, public AS $$
-DECLARE pool int := (SELECT pool_id FROM tapes WHERE tape_id = id);
 BEGIN
-  RETURN to_jsonb(ARRAY(
-    SELECT segment
-    FROM jsonb_populate_recordset(NULL::written_segment, stored) segment
-         JOIN file_conditions USING (file_id, size, adler32)
-    WHERE (coalesce(copy_pool_ids, pool_ids))[copy_number] = pool ORDER BY position));
+  RETURN to_jsonb(ARRAY(SELECT segment FROM jsonb_populate_recordset(NULL::written_segment, stored) segment
+                                            JOIN files USING (file_id, size, adler32) ORDER BY position));
 END $$;
 
--- For a tape that was added after the backup, returns one of its library in the pool that a segment of `stored` needs.
-CREATE FUNCTION find_sibling_tape(tape_name text, stored jsonb) RETURNS int LANGUAGE plpgsql STABLE
-SET search_path = fta, public AS $$
-DECLARE library int := (SELECT library_id FROM libraries WHERE name = substring(tape_name FROM '^(.*)-[0-9]+$'));
+-- Adds blank tapes like its newest one to `config`, a LibraryConfig, until it has tape_count. Creates the library if it
+-- is missing. Returns a row with the library, pool and capacity of such a tape.
+CREATE FUNCTION extend_library(config jsonb, default_capacity_bytes bigint, tape_count int) RETURNS tapes
+LANGUAGE plpgsql SET search_path = fta, public AS $$
+DECLARE
+  library libraries;
+  newest tapes;
 BEGIN
-  RETURN (SELECT max(tape_id) FROM tapes WHERE library_id = library AND pool_id IN (
-            SELECT (coalesce(copy_pool_ids, pool_ids))[copy_number]
-            FROM jsonb_populate_recordset(NULL::written_segment, stored) segment
-                 JOIN file_conditions USING (file_id, size, adler32)));
+  INSERT INTO libraries (name, failure_domain) VALUES (config->>'name', config->>'failure_domain')
+  ON CONFLICT DO NOTHING;
+  SELECT * INTO library FROM libraries WHERE name = config->>'name';
+  SELECT * INTO newest FROM tapes WHERE library_id = library.library_id AND NOT is_removed ORDER BY name DESC LIMIT 1;
+  IF NOT FOUND THEN
+    INSERT INTO pools (name) VALUES (config->>'pool') ON CONFLICT DO NOTHING;
+    SELECT library.library_id, pool_id, default_capacity_bytes
+    INTO newest.library_id, newest.pool_id, newest.capacity_bytes FROM pools WHERE name = config->>'pool';
+  END IF;
+  PERFORM add_tapes(library, newest.pool_id, tape_count - count(*)::int, newest.capacity_bytes)
+  FROM tapes WHERE library_id = library.library_id;
+  RETURN newest;
 END $$;
 
 -- Tape names are consecutive, so the missing ones before tape_name are added too.
-CREATE FUNCTION add_unrecorded_tape(id int, tape_name text, byte_count bigint, sibling_id int) RETURNS void
+CREATE FUNCTION add_unrecorded_tape(config jsonb, default_capacity_bytes bigint, id int, tape_name text,
+                                    byte_count bigint) RETURNS void
 LANGUAGE plpgsql SET search_path = fta, public AS $$
-DECLARE
-  sibling tapes := (SELECT tapes FROM tapes WHERE tape_id = sibling_id);
-  missing_count int := substring(tape_name FROM '[0-9]+$')::int - 1
-                       - (SELECT count(*)::int FROM tapes WHERE library_id = sibling.library_id);
+DECLARE newest tapes := extend_library(config, default_capacity_bytes, substring(tape_name FROM '[0-9]+$')::int - 1);
 BEGIN
-  PERFORM add_tapes(libraries, sibling.pool_id, missing_count, sibling.capacity_bytes)
-  FROM libraries WHERE library_id = sibling.library_id;
   INSERT INTO tapes (tape_id, name, library_id, pool_id, capacity_bytes) OVERRIDING SYSTEM VALUE
-  VALUES (id, tape_name, sibling.library_id, sibling.pool_id, greatest(sibling.capacity_bytes, byte_count));
+  VALUES (id, tape_name, newest.library_id, newest.pool_id, greatest(newest.capacity_bytes, byte_count));
 END $$;
 
 -- Takes the segments of file_ids off tape `id`, on which they have been erased or overwritten.
@@ -58,6 +61,7 @@ SET search_path = fta, public AS $$
 DECLARE
   -- swap_in_segments takes the segments for which a mount has jobs.
   mount mounts := jsonb_populate_record(NULL::mounts, jsonb_build_object('mount_id', -1, 'tape_id', id));
+  pool int := (SELECT pool_id FROM tapes WHERE tape_id = id);
   adopted written_segment[] := ARRAY(SELECT jsonb_populate_recordset(NULL::written_segment, content->'adopted'));
   erased_ids bigint[] := to_text_array(content->'erased_file_ids')::bigint[];
   new_generation bigint := content->>'generation';
@@ -73,9 +77,17 @@ BEGIN
       repack_position = 0, prefix_delete_at_s = NULL, intact_length = NULL, has_salvageable_data = false,
       verify_position = 0
   WHERE tape_id = id;
+  -- A copy outside the file's class counts as one of a cancelled migration, so it stays until the class's copies exist.
+  UPDATE files SET copy_pool_ids = coalesce(copy_pool_ids, pool_ids) || pool FROM storage_classes class
+  WHERE class.class_id = files.class_id AND file_id IN (SELECT file_id FROM unnest(adopted))
+        AND pool <> ALL (coalesce(copy_pool_ids, pool_ids));
+  adopted := ARRAY(
+    SELECT jsonb_populate_record(segment, jsonb_build_object('copy_number',
+                                                             array_position(coalesce(copy_pool_ids, pool_ids), pool)))
+    FROM unnest(adopted) segment JOIN file_conditions USING (file_id));
   INSERT INTO archive_jobs (file_id, copy_number, pool_id, size, dataset_id, created_at_s, is_repack, mount_id)
-  SELECT DISTINCT ON (file_id, copy_number) file_id, copy_number, (SELECT pool_id FROM tapes WHERE tape_id = id), size,
-         dataset_id, get_time(), is_archived, mount.mount_id
+  SELECT DISTINCT ON (file_id, copy_number) file_id, copy_number, pool, size, dataset_id, get_time(), is_archived,
+         mount.mount_id
   FROM unnest(adopted) JOIN files USING (file_id, size)
   ON CONFLICT (file_id, copy_number) DO UPDATE SET mount_id = excluded.mount_id, retry_at_s = NULL;
   SELECT count(*) file_count, coalesce(sum(size), 0) byte_count, max(size) max_size
