@@ -100,6 +100,22 @@ Status check_copy_authorities(const HostPlan& plan) {
   return {};
 }
 
+// A refusal on a new machine still creates its cluster directory, which restore-catalog needs.
+Status check_member_list(const HostPlan& plan, const auth::Secrets& secrets, const UpOptions& options) {
+  auto previous = Host::open(plan.directory);
+  const auto has_run_or_was_restored = [](const NodeStatus& node) {
+    return std::filesystem::exists(node.log_path) ||
+           std::filesystem::exists(std::filesystem::path(node.data_directory) /
+                                   catalog_member::Postgresql::kDataDirectory);
+  };
+  const bool is_new = !previous || std::ranges::none_of(previous->get_status().nodes, has_run_or_was_restored);
+  const auto members = is_new ? std::vector<NodeConfig>() : select_nodes(previous->get_config().nodes, Role::catalog);
+  FTA_TRY(check_retained_members(plan.config, members, secrets));
+  Status status = check_catalog_is_listed(plan, members, secrets, options.updates_members);
+  if (!status && is_new) FTA_TRY(Host::create(plan.directory, plan.config, plan.node_names));
+  return status;
+}
+
 // Gives a local cluster its previous ports if they are free. Returns nullptr if running nodes hold the reservation.
 Result<std::unique_ptr<PortReservation>> assign_ports(HostPlan& plan) {
   auto previous = Host::open(plan.directory);
@@ -324,12 +340,7 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
   plan.config.cluster_id = secrets.cluster_id;
   plan.config.catalog_password = secrets.catalog_password;
   plan.config.inventory_version = compute_inventory_version(plan, options);
-  if (!is_local) {
-    const ClusterConfig previous_config = read_cluster_config(plan.directory).value_or(ClusterConfig());
-    const std::vector<NodeConfig> previous_members = select_nodes(previous_config.nodes, Role::catalog);
-    FTA_TRY(check_retained_members(plan.config, previous_members, secrets));
-    FTA_TRY(check_catalog_is_listed(plan, previous_members, secrets, options.updates_members));
-  }
+  if (!is_local) FTA_TRY(check_member_list(plan, secrets, options));
   const bool was_running = previous && previous->has_running_node();
   if (!was_running) FTA_TRY(check_copy_authorities(plan));
   if (previous && !is_local) {

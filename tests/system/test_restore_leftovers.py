@@ -7,12 +7,14 @@ import pytest
 
 from backup_harness import restore_catalog
 from catalog_harness import MEMBERS
+from harness import wait_until
 from inventory_harness import FULL_HOST, Inventory
 
 MEMBER_HOST = 'nodes = [{role = "catalog"}]'
 
 
-def test_restored_member_forgets_members_that_were_lost_with_their_machines(make_cluster):
+@pytest.mark.parametrize("restored_index, name", [(0, "host0-catalog"), (2, "replacement2")])
+def test_restored_member_forgets_members_that_were_lost_with_their_machines(make_cluster, restored_index, name):
     inventory = Inventory(make_cluster, 103, backup_nodes=1, start_timeout_s=60)
     inventory.entries = {0: FULL_HOST, 1: FULL_HOST.replace('{role = "catalog"}, ', ""), 2: MEMBER_HOST, 3: MEMBER_HOST}
     inventory.start_hosts()
@@ -24,8 +26,13 @@ def test_restored_member_forgets_members_that_were_lost_with_their_machines(make
         inventory.entries[index] = MEMBER_HOST.replace("}", f', name = "replacement{index}"}}')
     host.kill("host0-catalog")
     shutil.rmtree(host.get_data_directory("host0-catalog") / "postgresql")
-    host.run_fta("cluster", "restore-catalog", "host0-catalog", "--from",
-                 inventory.hosts[1].get_data_directory("host1-backup"))
+    inventory.write_file()
+    assert "second catalog" in inventory.start_host(2, check=False).stderr
+    restored_host = inventory.hosts[restored_index]
+    restored_host.run_fta("cluster", "restore-catalog", name, "--from",
+                          inventory.hosts[1].get_data_directory("host1-backup"))
+    inventory.start_host(restored_index)
+    wait_until(lambda: inventory.start_host(3, check=False).returncode == 0, description="the restored member's term")
     inventory.start_hosts()
     assert host.read_file("/file") == b"content"
 
