@@ -77,17 +77,11 @@ std::string Postgresql::get_program(std::string_view name) const {
   return std::filesystem::path(members_.get_settings().postgresql_bin_directory) / name;
 }
 
-Status Postgresql::check_version() {
-  page_guard_ = FTA_TRY(page_guard::PageGuard::create());
-  const std::string output = FTA_TRY(run_child(page_guard_->wrap_command({get_program("postgres"), "--version"})));
-  if (!output.starts_with("postgres (PostgreSQL) 15.")) {
-    return make_error(ErrorCode::invalid_argument, "the catalog needs PostgreSQL 15, but {} is \"{}\"",
-                      get_program("postgres"), boost::trim_copy(output));
-  }
-  if (page_guard_->has_server_attached()) return {};
-  return make_error(ErrorCode::invalid_argument,
-                    "{} did not load the page guard: a wrapper must keep LD_PRELOAD and {}", get_program("postgres"),
-                    page_guard::kTableVariable);
+Status Postgresql::check_version() const {
+  const std::string output = FTA_TRY(run_child({get_program("postgres"), "--version"}));
+  if (output.starts_with("postgres (PostgreSQL) 15.")) return {};
+  return make_error(ErrorCode::invalid_argument, "the catalog needs PostgreSQL 15, but {} is \"{}\"",
+                    get_program("postgres"), boost::trim_copy(output));
 }
 
 Status Postgresql::prepare_directory() const {
@@ -361,15 +355,14 @@ Status Postgresql::start_server(const NodeConfig* upstream) {
   FTA_TRY(write_configuration());
   FTA_TRY(upstream == nullptr ? clear_upstream() : set_upstream(*upstream, {}));
   FTA_TRY(get_system_id());
+  if (!page_guard_) page_guard_ = FTA_TRY(page_guard::PageGuard::create());
   if (!is_copy_guarded_) FTA_TRY(page_guard_->load_copy(data_path));
   is_copy_guarded_ = true;
-  // Without the page guard the server cannot open this path, and exits before it reads or writes a page.
-  const auto parameters = make_server_parameters(members_);
-  const std::string hba_option =
-      fmt::format("--hba_file={}/{}", page_guard::kGuardedPathPrefix,
-                  parameters.contains("hba_file") ? parameters.at("hba_file") : data_path + "/pg_hba.conf");
-  pid_ = FTA_TRY(start_child(page_guard_->wrap_command({get_program("postgres"), "-D", data_path, hba_option}),
-                             STDIN_FILENO, STDOUT_FILENO, log_descriptor_));
+  auto parameters = make_server_parameters(members_);
+  parameters.try_emplace("hba_file", data_path + "/pg_hba.conf");
+  pid_ = FTA_TRY(start_child(
+      {get_program("postgres"), "-D", data_path, page_guard_->make_server_argument(parameters.at("hba_file"))},
+      STDIN_FILENO, STDOUT_FILENO, log_descriptor_));
   return {};
 }
 

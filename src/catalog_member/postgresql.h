@@ -45,8 +45,7 @@ class Postgresql {
   Postgresql(const Members& members, const NodeConfig& node, const MemberDirectory& directory, int log_descriptor)
       : members_(members), node_(node), directory_(directory), log_descriptor_(log_descriptor) {}
 
-  // Fails unless the server is PostgreSQL 15 and loads the page guard. Must precede start_server.
-  Status check_version();
+  Status check_version() const;
   // Writes the password for replication, and removes the files of Patroni and etcd, which release 0.1.0 ran.
   Status prepare_directory() const;
 

@@ -14,6 +14,7 @@
 #include <cstring>
 #include <unordered_map>
 
+#include "page_guard/loader.h"
 #include "page_guard/page_table.h"
 
 // Declares `next_NAME`, the definition that this library hides.
@@ -33,16 +34,12 @@ struct ProcessState {
   std::unordered_map<int, GuardedFile> files;  // By descriptor.
 };
 
-// Null in any program but the server, such as a wrapper script. Never destroyed, because exit handlers write pages.
+// Null in any program but the server. Never destroyed, because exit handlers write pages.
 ProcessState* state = nullptr;
 
-[[gnu::constructor]] void attach_table() {
-  const char* path = std::getenv(kTableVariable);
-  if (path == nullptr || ::dlsym(RTLD_DEFAULT, "PostmasterMain") == nullptr) return;
-  const int descriptor = ::open(path, O_RDWR | O_CLOEXEC);
-  const std::span<char> memory = map_table_file(descriptor);
-  if (memory.empty()) std::perror("the page guard cannot map its table");
-  ::close(descriptor);
+// glibc passes the program's arguments to a constructor.
+[[gnu::constructor]] void attach_table(int argument_count, char** arguments) {
+  const std::span<char> memory = load_guard({arguments, static_cast<size_t>(argument_count)});
   if (memory.empty()) return;
   state = new ProcessState{PageTable(memory)};
   state->table.record_server_start();

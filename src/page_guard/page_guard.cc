@@ -29,7 +29,6 @@ std::string get_descriptor_path(const File& file) {
 
 Result<std::unique_ptr<PageGuard>> PageGuard::create() {
   std::unique_ptr<PageGuard> guard(new PageGuard);
-  guard->env_program_ = FTA_TRY(find_program("env"));
   guard->library_file_ = FTA_TRY(create_memory_file());
   FTA_TRY(guard->library_file_.write_at(0, {kLibraryBegin, kLibraryEnd}));
   guard->table_file_ = FTA_TRY(create_memory_file());
@@ -41,11 +40,9 @@ Result<std::unique_ptr<PageGuard>> PageGuard::create() {
 
 PageGuard::~PageGuard() { ::munmap(memory_.data(), memory_.size()); }
 
-std::vector<std::string> PageGuard::wrap_command(const std::vector<std::string>& arguments) const {
-  std::vector<std::string> command = {env_program_, "LD_PRELOAD=" + get_descriptor_path(library_file_),
-                                      fmt::format("{}={}", kTableVariable, get_descriptor_path(table_file_))};
-  command.insert(command.end(), arguments.begin(), arguments.end());
-  return command;
+std::string PageGuard::make_server_argument(const std::string& hba_path) const {
+  return fmt::format("{}{},{},{}", kLoadOption, get_descriptor_path(library_file_), get_descriptor_path(table_file_),
+                     hba_path);
 }
 
 Status PageGuard::load_copy(const std::filesystem::path& data_directory) {

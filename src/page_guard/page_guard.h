@@ -16,10 +16,8 @@ class PageGuard {
   static Result<std::unique_ptr<PageGuard>> create();
   ~PageGuard();
 
-  // Returns a command that runs the PostgreSQL server `arguments` with the library, as this process's user.
-  std::vector<std::string> wrap_command(const std::vector<std::string>& arguments) const;
-  // True if a server has loaded the library since the last call of load_copy.
-  bool has_server_attached() const { return PageTable(memory_).get_server_start_count() > 0; }
+  // Returns the argument with which a PostgreSQL server of this process's user either runs guarded or exits.
+  std::string make_server_argument(const std::string& hba_path) const;
 
   // Forgets the previous copy, and records the pages of pg_xact, of which a pass reads only some. Call it whenever
   // anything but a guarded server has changed `data_directory`. Precondition: no server runs.
@@ -28,7 +26,6 @@ class PageGuard {
  private:
   PageGuard() = default;
 
-  std::string env_program_;
   File library_file_;
   File table_file_;
   std::span<char> memory_;

@@ -18,11 +18,8 @@ constexpr int64_t kPageBytes = 8192;
 constexpr int64_t kMaxFilePageCount = 1 << 17;  // PostgreSQL divides a relation into files of 1 GiB.
 constexpr size_t kMaxPathBytes = 111;
 
-// Names the file of the table in the server's environment.
-constexpr const char* kTableVariable = "FTA_PAGE_TABLE";
-// The library's fopen removes this prefix. A server that needs a file with it cannot start without the library.
-constexpr std::string_view kGuardedPathPrefix = "/the-page-guard-is-not-loaded";
-
+// Starts the server's argument that loads the guard. It continues with "LIBRARY_PATH,TABLE_PATH,HBA_PATH".
+constexpr std::string_view kLoadOption = "--shared_preload_libraries=";
 // Starts the library's report of damage in the server's log, which continues with "[PID] DESCRIPTION".
 constexpr const char* kDamageLinePrefix = "page guard ";
 
@@ -59,7 +56,6 @@ class PageTable {
   void clear_files();
   // Makes the pages unknown whose writes a crash has interrupted. Precondition: the same.
   void record_server_start();
-  uint32_t get_server_start_count() const;
 
   // `write` gets a copy of `data`, because PostgreSQL changes a page of transaction statuses while it writes it.
   // Fails with ENOMEM, without calling `write`, if the table has no room for the file.
@@ -83,6 +79,7 @@ class PageTable {
   struct FileEntry;
   struct PageEntry;
 
+  uint32_t get_server_start_count() const;
   std::optional<size_t> find_file(std::string_view path) const;
   std::optional<size_t> find_or_add_file(std::string_view path);
   std::optional<size_t> find_slot(FileKey start_key, FileKey stored_key) const;

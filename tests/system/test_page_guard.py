@@ -13,7 +13,7 @@ import pytest
 import harness
 from catalog_harness import MEMBERS, Catalog, start_catalog
 from harness import wait_until
-from page_damage import Page, advance_xact_pages, evict_shared_buffers
+from page_damage import PAGE_BYTES, Page, advance_xact_pages, evict_shared_buffers
 
 POSTGRESQL_BIN_DIRECTORY = pathlib.Path("/usr/lib/postgresql/15/bin")
 XACT_BUFFER_COUNT = 4
@@ -46,21 +46,28 @@ def read_first_page(archive, table):
     return page, page.read()
 
 
+@contextlib.contextmanager
 def replace_page(archive, page, content):
-    """Makes `content` the result of the primary's next read of `page`. Returns the primary's name."""
+    """Damages the primary's `page`. Afterwards requires that the member is cloned."""
     name = archive.wait_for_leader("catalog")
     member = archive.get_member(name)
 
-    def is_replaced():
-        member.query("VACUUM FREEZE")  # A later hint bit would overwrite the page from the buffers.
-        member.query("CHECKPOINT")
-        page.write(content)
-        evict_shared_buffers(member, member)
-        return page.read() == content
+    def is_judged_damaged():
+        return "catalog is damaged" in archive.read_log(name)
 
-    with contextlib.suppress(psycopg2.OperationalError):  # The primary can step down at its first read of the page.
-        wait_until(is_replaced, description="a page that stays damaged")
-    return name
+    def write_damage():
+        """Returns False if the server has overwritten it from its buffers."""
+        with contextlib.suppress(psycopg2.Error, FileNotFoundError):  # The member steps down and is cloned.
+            member.query("CHECKPOINT")
+            page.write(content)
+            evict_shared_buffers(member, member)
+            return page.read() == content
+
+    wait_until(lambda: is_judged_damaged() or write_damage(), description="a page that stays damaged")
+    yield
+    # A page in constant use can have stayed in the buffers.
+    wait_until(lambda: is_judged_damaged() or write_damage() and is_judged_damaged(), description="the verdict")
+    check_only_member_is_cloned(archive, name)
 
 
 def check_only_member_is_cloned(archive, name):
@@ -75,11 +82,10 @@ def test_stale_page_of_names_hides_no_file_and_restores_none(archive):
     page, stale_content = read_first_page(archive, "entries")
     archive.write_file("/run/kept", b"kept")
     assert archive.delete("/run/deleted").status_code == 204
-    name = replace_page(archive, page, stale_content)
-    assert archive.get("/run/kept").status_code in (200, 503)
-    assert archive.get("/run/deleted").status_code in (404, 503)
-    assert archive.put("/run/next", b"next").status_code in (201, 503, 504)
-    check_only_member_is_cloned(archive, name)
+    with replace_page(archive, page, stale_content):
+        assert archive.get("/run/kept").status_code in (200, 503)
+        assert archive.get("/run/deleted").status_code in (404, 503)
+        assert archive.put("/run/next", b"next").status_code in (201, 503, 504)
     assert archive.read_file("/run/kept") == b"kept"
     archive.check_audit()
 
@@ -87,14 +93,15 @@ def test_stale_page_of_names_hides_no_file_and_restores_none(archive):
 def test_repeated_put_restores_no_deleted_file_after_its_outcome_is_zeroed(archive):
     headers = {"Idempotency-Key": "first"}
     archive.write_file("/file", b"content", headers=headers)
+    page, = archive.get_member().list_table_pages("request_outcomes", "is_client_key")
     with concurrent.futures.ThreadPoolExecutor(8) as executor:  # Later outcomes go to other pages.
         list(executor.map(lambda index: archive.write_file(f"/other/{index}", b"content"), range(150)))
     assert archive.delete("/file").status_code == 204
-    page, content = read_first_page(archive, "request_outcomes")
-    name = replace_page(archive, page, bytes(len(content)))
-    archive.put("/file", b"content", headers=headers)
-    assert archive.get("/file").status_code in (404, 503)
-    check_only_member_is_cloned(archive, name)
+    wait_until(lambda: archive.run_fta_json("status")["reclaim"]["pending_purges"] == 0, description="the purge")
+    with replace_page(archive, page, bytes(PAGE_BYTES)):
+        repeat = archive.put("/file", b"content", headers=headers, endpoint=1)
+        assert repeat.status_code in (201, 504)
+        assert archive.get("/file").status_code in (404, 503)
     archive.write_file("/file", b"content", headers=headers)
     assert archive.get("/file").status_code == 404
 
@@ -108,9 +115,8 @@ def test_stale_page_of_tapes_enables_no_tape(archive):
     (tape_name,), = archive.query_catalog("SELECT name FROM tapes ORDER BY ctid LIMIT 1")
     page, stale_content = read_first_page(archive, "tapes")
     archive.run_fta("tape", "disable", tape_name)
-    name = replace_page(archive, page, stale_content)
-    wait_until(is_disabled)
-    check_only_member_is_cloned(archive, name)
+    with replace_page(archive, page, stale_content):
+        wait_until(is_disabled)
     wait_until(is_disabled)
 
 
@@ -188,20 +194,35 @@ def test_concurrent_changes_fail_no_backup_or_rewind(sole_member):
     assert "is damaged" not in sole_member.read_log("catalog-0")
 
 
-@pytest.mark.parametrize("first_argument, expected_message", [("--version", "did not load the page guard"),
-                                                              ("-D", "the-page-guard-is-not-loaded")])
-def test_postgresql_does_not_run_without_the_guard(make_cluster, first_argument, expected_message):
-    cluster, bin_directory = make_cluster(), make_cluster().directory
+def install_wrapper(bin_directory, command):
+    """`command` is shell code, in which $server is the real program."""
     bin_directory.chmod(0o755)
     for program in set(POSTGRESQL_BIN_DIRECTORY.iterdir()) - {POSTGRESQL_BIN_DIRECTORY / "postgres"}:
         (bin_directory / program.name).symlink_to(program)
-    (bin_directory / "postgres").write_text(f'#!/bin/sh\n[ "$1" = {first_argument} ] && unset LD_PRELOAD\n'
-                                            f'exec {POSTGRESQL_BIN_DIRECTORY}/postgres "$@"\n')
+    (bin_directory / "postgres").write_text(f"#!/bin/sh\nserver={POSTGRESQL_BIN_DIRECTORY}/postgres\n{command}\n")
     (bin_directory / "postgres").chmod(0o755)
+    return bin_directory
+
+
+def test_wrapper_that_replaces_the_environment_keeps_its_library_and_the_guard(make_cluster):
+    bin_directory = install_wrapper(make_cluster().directory, 'exec env -i LD_PRELOAD=libanl.so.1 "$server" "$@"')
+    member = start_catalog(make_cluster().directory, catalog_members=1,
+                           postgresql_bin_directory=bin_directory).get_member()
+    assert "libanl.so" in member.query("SELECT pg_read_file('/proc/self/maps')")[0][0]
+    member.query("CHECKPOINT")
+    Page(member.find_relation_path("public.probe"), 0).truncate_file()
+    with pytest.raises(psycopg2.errors.IoError):
+        member.query("TABLE public.probe")
+
+
+def test_postgresql_does_not_run_if_the_guard_cannot_load(make_cluster):
+    bin_directory = install_wrapper(make_cluster().directory,
+                                    'paths=${3#*=}; [ "$1" = -D ] && : > "${paths%%,*}"; exec "$server" "$@"')
     settings = {**harness.DEFAULT_SETTINGS, "catalog_members": 1, "postgresql_bin_directory": bin_directory,
-                "start_timeout_s": 10}
+                "start_timeout_s": 5}
+    cluster = make_cluster()
     assert cluster.run_fta("cluster", "up", "--catalog-only", *harness.format_assignments(settings),
                            check=False).returncode != 0
     cluster.run_fta("cluster", "start", "catalog-0", check=False)  # The timeout can have preceded PostgreSQL's start.
-    wait_until(lambda: expected_message in cluster.read_log("catalog-0"), description=expected_message)
+    wait_until(lambda: "could not load library" in cluster.read_log("catalog-0"), description="the failed start")
     assert "ready to accept" not in cluster.read_log("catalog-0")
