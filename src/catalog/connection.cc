@@ -5,6 +5,7 @@
 
 #include <boost/algorithm/string/trim.hpp>
 #include <iomanip>
+#include <regex>
 #include <sstream>
 
 #include "common/clock.h"
@@ -32,10 +33,14 @@ bool has_lost_schema(const std::string& sql_state, const std::string& message) {
          (message.starts_with("cache lookup failed") || message.starts_with("could not open relation with OID"));
 }
 
-// The states are data_corrupted, index_corrupted, io_error and undefined_file. A truncated pg_xact has none of its own.
+// The states are data_corrupted and index_corrupted, or else io_error and undefined_file, which PostgreSQL also reports
+// for shared memory, libraries and temporary files. A truncated pg_xact has no state of its own.
 bool is_corruption(const std::string& sql_state, const std::string& message) {
-  return sql_state == "XX001" || sql_state == "XX002" || sql_state == "58030" || sql_state == "58P01" ||
-         (sql_state == "XX000" && message.starts_with("could not access status of transaction"));
+  static const std::regex kDataFile(R"re("(base/[0-9]|global|pg_tblspc|pg_xact))re");
+  const bool is_file_error = sql_state == "58030" || sql_state == "58P01";
+  return sql_state == "XX001" || sql_state == "XX002" || (is_file_error && std::regex_search(message, kDataFile)) ||
+         ((is_file_error || sql_state == "XX000") &&
+          message.find("could not access status of transaction") != std::string::npos);
 }
 
 ErrorCode classify_error(const PGresult* result) {
@@ -60,7 +65,7 @@ tl::unexpected<Error> classify_startup_error(std::string message) {
     const std::string sql_state = message.substr(start, kStateLength);
     message.erase(start, kStateLength + 2);
     if (message.find("could not write init file") != std::string::npos) break;  // XX000, but from a full disk.
-    if (sql_state == "XX000" || sql_state == "3D000" || is_corruption(sql_state, ""))
+    if (sql_state == "XX000" || sql_state == "3D000" || is_corruption(sql_state, message))
       return make_error(ErrorCode::corrupt, "{}", message);
   }
   return make_error(ErrorCode::unavailable, "{}", message);

@@ -51,8 +51,8 @@ Result<Comparison> compare_members(const ConnectionParameters& first, const Conn
                                    const PassOptions& options, const std::stop_token& stop);
 
 // Reads every table and index of one primary or hot standby, and checks that each index and visibility map agrees with
-// its table. Returns a description of the damage, if there is any. Fails with `unavailable` if the check could not
-// finish.
+// its table, and pg_xact with the commit timestamps. Returns a description of the damage, if there is any. Fails with
+// `unavailable` if the check could not finish.
 Result<std::optional<std::string>> check_member_structure(const ConnectionParameters& member,
                                                           const PassOptions& options, const std::stop_token& stop);
 

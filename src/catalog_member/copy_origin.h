@@ -12,7 +12,11 @@ namespace fta::catalog_member {
 struct CopyOrigin {
   std::string owner;  // The member that wrote the record.
   std::string origin;
-  FTA_FIELDS(CopyOrigin, owner, origin)
+  // An independent copy has agreed with this one since the owner's start, and the page guard has covered it since.
+  bool has_witness = false;
+  bool had_source_witness = false;  // `has_witness` of the copy from which this one was cloned.
+  bool operator==(const CopyOrigin&) const = default;
+  FTA_FIELDS(CopyOrigin, owner, origin, has_witness, had_source_witness)
 };
 
 // Returns empty fields if there is no readable record.

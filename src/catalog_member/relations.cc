@@ -3,12 +3,13 @@
 namespace fta::catalog_member {
 namespace {
 
+constexpr const char* kLockedRelationsSql =
+    "SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND relation > 0 AND pg_is_in_recovery()";
+
 // Not every type has a hash function, so the uncommon ones are hashed as text. A value that is larger than a page is
 // not fetched, which bounds the work for a block range: its chunks are rows of a TOAST table.
 constexpr const char* kRelationsSql = R"(
-  WITH locked AS (
-    SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND relation > 0 AND pg_is_in_recovery()
-  ), unreadable AS (
+  WITH locked AS ({}), unreadable AS (
     TABLE locked UNION ALL SELECT indrelid FROM pg_index WHERE indexrelid IN (TABLE locked)
                  UNION ALL SELECT oid FROM pg_class WHERE reltoastrelid IN (TABLE locked))
   SELECT oid::bigint, format('%s.%I', relnamespace::regnamespace, relname) AS name,
@@ -73,7 +74,12 @@ Result<ExtensionSchemas> find_extensions(Session& session) {
 }
 
 Result<std::vector<Relation>> list_relations(Session& session, std::optional<int64_t> oid) {
-  return session.query_rows<Relation>(fmt::format(kRelationsSql, oid ? fmt::format("oid = {}", *oid) : "true"));
+  return session.query_rows<Relation>(
+      fmt::format(kRelationsSql, kLockedRelationsSql, oid ? fmt::format("oid = {}", *oid) : "true"));
+}
+
+Result<bool> has_locked_relations(Session& session) {
+  return !FTA_TRY(session.query_text(kLockedRelationsSql)).empty();
 }
 
 std::string make_item_query(const Relation& relation, BlockRange range, const ExtensionSchemas& extensions) {

@@ -36,6 +36,9 @@ Result<ExtensionSchemas> find_extensions(Session& session);
 // A standby omits those that unfinished DDL has locked: if its primary has crashed, only a promotion releases them.
 Result<std::vector<Relation>> list_relations(Session& session, std::optional<int64_t> oid = {});
 
+// True if replay holds a lock that keeps queries from a relation.
+Result<bool> has_locked_relations(Session& session);
+
 // Returns a query for the items in `range`, with the columns `tid` and `hash`. An item is a visible row version, the
 // value of a sequence, or an index page. Intact members have equal items at equal WAL positions.
 std::string make_item_query(const Relation& relation, BlockRange range, const ExtensionSchemas& extensions);

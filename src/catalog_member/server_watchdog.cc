@@ -12,6 +12,7 @@ namespace fta::catalog_member {
 namespace {
 
 constexpr double kSampleIntervalS = 1;
+constexpr double kSessionIntervalS = 3;
 constexpr int kMaxRejectedPingCount = 3;
 constexpr int kMaxUnchangedSampleCount = 25;
 
@@ -31,6 +32,7 @@ ServerWatchdog::ServerWatchdog(const Members& members, const NodeConfig& node, E
       node_(node),
       runner_(runner),
       ping_thread_(run_periodically(kSampleIntervalS, [this](const auto&) { ping_servers(); })),
+      session_thread_(run_periodically(kSessionIntervalS, [this](const auto&) { open_session(); })),
       sample_thread_(run_periodically(kSampleIntervalS, [this](const auto&) { sample_processes(); })) {}
 
 std::vector<std::string> ServerWatchdog::list_unreachable_members() const {
@@ -63,6 +65,16 @@ void ServerWatchdog::ping_servers() {
   if (rejected_ping_count_ < kMaxRejectedPingCount) return;
   rejected_ping_count_ = 0;
   fault_ = make_error(ErrorCode::timeout, "PostgreSQL rejects new connections, and restarts");
+}
+
+// A ping succeeds although no session can start. Other causes of that, such as a full disk, would outlast a restart.
+void ServerWatchdog::open_session() {
+  if (!runner_.update_election(std::mem_fn(&Election::get_status)).is_running) return;
+  const auto connection = connect_as_superuser(members_, node_);
+  if (connection || connection.error().message.find("could not open shared memory segment") == std::string::npos)
+    return;
+  const std::lock_guard lock(mutex_);
+  fault_ = make_error(ErrorCode::timeout, "PostgreSQL's files in /dev/shm have been removed, so the server restarts");
 }
 
 // A clone, a rewind and the reuse of WAL need the checkpointer, and a WAL sender holds its standby's slot.

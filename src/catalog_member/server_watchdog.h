@@ -22,6 +22,7 @@ class ServerWatchdog {
   };
 
   void ping_servers();
+  void open_session();
   void sample_processes();
 
   const Members& members_;
@@ -33,6 +34,7 @@ class ServerWatchdog {
   std::vector<std::string> unreachable_names_;
   Status fault_;
   std::jthread ping_thread_;
+  std::jthread session_thread_;
   std::jthread sample_thread_;
 };
 

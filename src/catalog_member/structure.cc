@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "catalog_member/pass.h"
+#include "catalog_member/transaction_statuses.h"
 
 namespace fta::catalog_member {
 namespace {
@@ -142,6 +143,9 @@ Status check_relations(const ConnectionParameters& member, const PassOptions& op
   ExtensionSchemas extensions;
   std::vector<Relation> relations;
   FTA_TRY(run_with_retries(stop, [&](bool) -> Status {
+    if (const auto transaction_id = FTA_TRY(find_lost_commit(sessions.at(0)))) {
+      return make_error(ErrorCode::corrupt, "pg_xact: its file lacks the commit of transaction {}", *transaction_id);
+    }
     extensions = FTA_TRY(find_extensions(sessions.at(0)));
     relations = FTA_TRY(list_relations(sessions.at(0)));
     return {};

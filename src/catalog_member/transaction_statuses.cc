@@ -24,6 +24,36 @@ constexpr const char* kStatusesSql = R"(
   SELECT string_agg(coalesce(left(pg_xact_status(id::text::xid8), 1), '-'), '')
   FROM generate_series({}::bigint, {} - 1) id)";
 
+// The transactions that have ended, and whose statuses are still kept.
+struct TransactionRange {
+  int64_t start_id = 0;
+  int64_t end_id = 0;
+  FTA_FIELDS(TransactionRange, start_id, end_id)
+};
+
+constexpr const char* kEndedTransactionsSql = R"(
+  SELECT end_id + age(horizon::xid) - (SELECT max(age(datfrozenxid)) FROM pg_database) AS start_id, end_id
+  FROM pg_snapshot_xmin(pg_current_snapshot()) horizon, CAST(horizon::text AS bigint) end_id)";
+
+// A file lags behind the server's buffers, so it only excludes transactions: a byte of 85 is four commits.
+constexpr const char* kLostCommitSql = R"(
+  SELECT id
+  FROM byteacat(coalesce(pg_read_binary_file('pg_xact/{name:04X}', 0, {file_bytes}, true), ''),
+                decode(repeat('00', {file_bytes}), 'hex')) content,
+       generate_series({start_id}::bigint / 4, ({end_id} - 1) / 4) byte_number,
+       LATERAL (SELECT generate_series(greatest(4 * byte_number, {start_id}), least(4 * byte_number + 3, {end_id} - 1))
+                WHERE get_byte(content, (byte_number % {file_bytes})::int) <> 85) candidates(id)
+  WHERE CASE WHEN pg_xact_commit_timestamp(id::text::xid8::xid) IS NOT NULL
+             THEN pg_xact_status(id::text::xid8) = 'aborted' END LIMIT 1)";
+
+constexpr const char* kReadFilesSql = R"(
+  WITH names AS (SELECT pg_ls_dir('pg_xact') AS name)
+  SELECT count(pg_read_binary_file('pg_xact/' || name, 0, {}, true))
+  FROM ((TABLE names ORDER BY name DESC LIMIT 2) UNION (TABLE names ORDER BY random() LIMIT 1)) chosen)";
+
+constexpr int64_t kXactFileBytes = kXactSegmentPageCount * kXactPageBytes;
+constexpr int64_t kXactFileTransactionCount = kXactSegmentPageCount * kXactPageTransactionCount;
+
 // The files lag behind the servers' buffers, so they only select the pages whose statuses are worth a query.
 Result<std::set<int64_t>> find_differing_pages(MemberPair& members) {
   const auto pages = FTA_TRY(members.query_rows<Page>(
@@ -69,6 +99,29 @@ Result<std::optional<size_t>> find_wrong_status(MemberPair& members, int64_t tra
     if (is_consistent[index] == "f" && is_consistent[1 - index] == "t") return index;
   }
   return std::nullopt;
+}
+
+Result<std::optional<int64_t>> find_lost_commit(Session& session) {
+  for (auto [start_id, end_id] : FTA_TRY(session.query_rows<TransactionRange>(kEndedTransactionsSql))) {
+    while (start_id < end_id) {
+      const int64_t file_end_id = (start_id / kXactFileTransactionCount + 1) * kXactFileTransactionCount;
+      Result<std::string> result = session.query_text(
+          fmt::format(kLostCommitSql, fmt::arg("name", static_cast<uint32_t>(start_id) / kXactFileTransactionCount),
+                      fmt::arg("file_bytes", kXactFileBytes), fmt::arg("start_id", start_id),
+                      fmt::arg("end_id", std::min(end_id, file_end_id))));
+      // A standby follows the setting of the server that wrote its WAL, such as initdb.
+      if (!result && result.error().message.find("could not get commit timestamp data") != std::string::npos) break;
+      const std::string lost_id = FTA_TRY(std::move(result));
+      if (!lost_id.empty()) return std::stoll(lost_id);
+      start_id = file_end_id;
+    }
+  }
+  return std::nullopt;
+}
+
+Status read_xact_files(Session& session) {
+  FTA_TRY(session.query_text(fmt::format(kReadFilesSql, kXactFileBytes)));
+  return {};
 }
 
 }  // namespace fta::catalog_member

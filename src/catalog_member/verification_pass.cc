@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "catalog/connection.h"
+#include "catalog_member/relations.h"
 #include "common/clock.h"
 
 namespace fta::catalog_member {
@@ -46,7 +47,7 @@ constexpr const char* kFirstViolationSql = R"sql(
 // Returns the first violation of the audit's catalog checks, or "".
 Result<std::string> find_invariant_violation(ConnectionParameters parameters, const std::stop_token& stop) {
   const catalog::AbandonCheck is_stopped = [&] { return stop.stop_requested(); };
-  parameters["options"] = "-c role=fta -c search_path=fta,public";
+  parameters["options"] = "-c role=fta -c search_path=fta,public -c lock_timeout=2s";
   const auto connection = FTA_TRY(catalog::Connection::open(parameters, is_stopped));
   if (FTA_TRY(connection->execute_sql("SELECT to_regproc('check_invariants')", {}, is_stopped)).empty()) return "";
   return connection->execute_sql(kFirstViolationSql, {}, is_stopped);
@@ -85,6 +86,12 @@ void compare_differing_peers(const PassPlan& plan, std::vector<PeerEvidence>& pe
           compare_members(plan.members.at(first->name), plan.members.at(second->name), plan.options, stop);
       if (result && !result->first_damage && !result->second_damage && result->difference.empty()) {
         first->agreeing_origins.insert(second->origin);
+        // Such a clone has inherited no damage, so with its source it outvotes a copy that no pass has verified.
+        for (const std::string& name : {first->name, second->name}) {
+          if (plan.peer_states.at(name).had_source_witness && !plan.peer_states.at(plan.name).is_verified) {
+            first->agreeing_origins.insert(name);
+          }
+        }
       }
     }
   }
@@ -101,6 +108,10 @@ Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_
   PassOptions structure_options = plan.options;
   structure_options.is_compared = true;
   PassOutcome outcome;
+  // A standby keeps the locks of a transaction that a crash has interrupted until there is a primary.
+  Session session(own, stop);
+  const bool has_locks = has_locked_relations(session).value_or(false);
+  outcome.is_partial = has_locks && plan.options.duty_cycle == 1;
   // Damage to the system catalogs can make this check fail, and the comparison then finds it.
   const auto structure = check_member_structure(own, structure_options, stop);
   if (const auto damage = structure.value_or(std::nullopt)) {
@@ -136,7 +147,8 @@ Result<PassOutcome> run_verification_pass(const PassPlan& plan, const std::stop_
   outcome.is_independent = is_confirmed_independent(plan.origin, peers);
   if (outcome.verdict == Verdict::sole_copy) {
     const auto damage = FTA_TRY(check_member_structure(own, plan.options, stop));
-    const std::string finding = damage ? *damage : FTA_TRY(find_invariant_violation(own, stop));
+    std::string finding = damage.value_or("");
+    if (!damage && !has_locks) finding = FTA_TRY(find_invariant_violation(own, stop));
     // A running catalog has no better copy to turn to, and keeps going under an alarm.
     outcome.verdict = finding.empty() || plan.has_primary ? Verdict::intact : Verdict::damaged;
     outcome.shared_damage = finding;

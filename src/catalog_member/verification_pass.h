@@ -29,6 +29,7 @@ struct PassOutcome {
   std::string shared_damage;             // No clone could repair it, so it does not affect the verdict.
   Difference difference;                 // From the last member that differs.
   bool is_independent = false;
+  bool is_partial = false;  // It has left out tables that were locked, so another pass must follow.
   std::vector<std::string> differing_members;
 };
 

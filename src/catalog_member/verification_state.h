@@ -20,6 +20,7 @@ struct VerificationState {
   bool is_primary = false;
   // The member from which this copy was cloned, until a third copy confirms it; then its own name.
   std::string origin;
+  bool had_source_witness = false;             // See CopyOrigin.
   bool is_verified = false;                    // It has had a clean pass since it started, and is not damaged.
   std::optional<double> verified_age_s;        // Since the start of the last clean pass.
   std::string damage;                          // If not empty, the copy must be replaced.
@@ -28,7 +29,7 @@ struct VerificationState {
   std::vector<std::string> differing_members;  // In the last pass. Each of them starts a pass of its own at once.
   std::string tls_alarm;                       // It reaches the catalog together with the findings.
   FTA_FIELDS(VerificationState, tls_alarm, copy_status, is_primary, origin, is_verified, verified_age_s, damage,
-             dispute, warning, differing_members)
+             dispute, warning, differing_members, had_source_witness)
 };
 
 // For an operator. Returns "" unless the copy is damaged or disputed.

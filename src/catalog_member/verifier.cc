@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "catalog_member/copy_origin.h"
+#include "catalog_member/transaction_statuses.h"
 #include "common/clock.h"
 
 namespace fta::catalog_member {
@@ -25,8 +26,7 @@ constexpr PassOptions kUrgentPass{.thread_count = 2};
 Verifier::Verifier(VerifierOptions options)
     : options_(std::move(options)),
       publisher_(options_.get_members().at(options_.name)),
-      freezer_(options_.get_members().at(options_.name)),
-      scrubber_(options_.get_members().at(options_.name), options_.data_directory) {
+      freezer_(options_.get_members().at(options_.name)) {
   watch_thread_ = std::jthread([this](const std::stop_token& stop) {
     do {
       watch_peers();
@@ -62,7 +62,6 @@ void Verifier::record_copy_number(int64_t copy_number) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(copy_number_, copy_number) == copy_number) return;
   is_origin_known_ = false;
-  is_trusted_ = false;
   verified_at_s_.reset();
   state_.copy_status = CopyStatus::absent;
 }
@@ -89,7 +88,8 @@ void Verifier::trust_member(const std::string& name) {
   std::unique_lock lock(mutex_);
   if (name == options_.name) {
     spdlog::warn("an operator has declared this copy of the catalog correct");
-    is_trusted_ = true;
+    needs_witness_ = false;
+    if (const Status status = save_origin(false); !status) spdlog::warn("{}", status.error().message);
     verified_at_s_ = get_monotonic_s();
     state_.damage.clear();
     state_.dispute.clear();
@@ -131,15 +131,12 @@ void Verifier::watch_peers() {
 }
 
 void Verifier::scrub_xact_files(const std::stop_token& stop) {
-  if (const VerificationState own = get_state();
-      own.copy_status != CopyStatus::comparable || !own.damage.empty() || is_trusted_) {
+  if (const VerificationState own = get_state(); own.copy_status != CopyStatus::comparable || !own.damage.empty()) {
     return;
   }
-  const Result<std::optional<int64_t>> transaction_id = scrubber_.find_lost_commit(stop);
-  if (!transaction_id) {
-    spdlog::debug("pg_xact was not checked: {}", transaction_id.error().message);
-  } else if (*transaction_id) {
-    record_damage(fmt::format("pg_xact: its file lacks the commit of transaction {}", **transaction_id));
+  if (!scrub_session_) scrub_session_.emplace(options_.get_members().at(options_.name), stop);
+  if (const Status status = read_xact_files(*scrub_session_); !status) {
+    spdlog::debug("pg_xact was not read: {}", status.error().message);
   }
 }
 
@@ -164,16 +161,20 @@ std::optional<PassPlan> Verifier::plan_pass() {
     verified_at_s_.reset();
     disputed_ids_ = {};
     earliest_pass_at_s_ = 0;
-    record = {options_.name, record.origin.empty() ? options_.name : record.origin};
+    record = {.owner = options_.name,
+              .origin = record.origin.empty() ? options_.name : record.origin,
+              .had_source_witness = record.has_witness};
     if (!write_copy_origin(options_.data_directory, record)) return {};
   }
   state_.origin = record.origin;
+  state_.had_source_witness = record.had_source_witness;
   is_origin_known_ = true;
   PassPlan plan{options_.name,           state_.origin, options_.get_members(), peer_states_,
                 ignores_absent_members_, has_primary_,  has_shared_damage_};
   // A damaged copy that cannot be replaced yet keeps its periodic passes, because a repair on the primary can heal it.
-  const bool is_urgent = state_.damage.empty() && (is_pass_requested_ || !verified_at_s_ || !state_.dispute.empty() ||
-                                                   (state_.origin != options_.name && can_confirm_independence(plan)));
+  const bool is_urgent =
+      state_.damage.empty() && (is_pass_requested_ || !verified_at_s_ || !state_.dispute.empty() ||
+                                ((needs_witness_ || state_.origin != options_.name) && can_confirm_independence(plan)));
   if (get_monotonic_s() < (is_urgent ? earliest_pass_at_s_ : periodic_pass_at_s_)) return {};
 
   plan.options = is_urgent ? kUrgentPass : kPeriodicPass;
@@ -230,6 +231,16 @@ void Verifier::record_failure(const Error& error) {
   if (++failed_pass_count_ >= kAlarmFailureCount) state_.warning = "its verification keeps failing: " + error.message;
 }
 
+// Precondition: mutex_ is locked.
+Status Verifier::save_origin(bool has_witness) {
+  if (!is_origin_known_) return {};
+  const CopyOrigin record{options_.name, has_witness ? options_.name : state_.origin, has_witness,
+                          state_.had_source_witness};
+  if (read_copy_origin(options_.data_directory) != record) FTA_TRY(write_copy_origin(options_.data_directory, record));
+  state_.origin = record.origin;
+  return {};
+}
+
 void Verifier::record_outcome(const PassOutcome& outcome, double started_at_s) {
   const std::lock_guard lock(mutex_);
   if (!is_origin_known_ || damaged_at_s_ >= started_at_s) return;
@@ -244,19 +255,19 @@ void Verifier::record_outcome(const PassOutcome& outcome, double started_at_s) {
   const bool is_first_verification = !verified_at_s_ && outcome.verdict == Verdict::intact;
   if (!is_first_verification) earliest_pass_at_s_ = get_monotonic_s() + std::max(kMinRepeatDelayS, duration_s);
   state_.differing_members = outcome.differing_members;
-  is_pass_requested_ |= !outcome.differing_members.empty();
+  is_pass_requested_ |= !outcome.differing_members.empty() || outcome.is_partial;
   if (outcome.verdict == Verdict::disputed) {
     if (std::exchange(state_.dispute, outcome.reason).empty()) spdlog::error("{}", describe_finding(state_));
     return;
+  }
+  if (!verified_at_s_ || outcome.is_independent) {
+    needs_witness_ = !outcome.is_independent;
+    if (const Status status = save_origin(outcome.is_independent); !status) spdlog::warn("{}", status.error().message);
   }
   if (!verified_at_s_) spdlog::info("verified this copy of the catalog in {:.1f} s", duration_s);
   verified_at_s_ = started_at_s;
   state_.dispute.clear();
   if (outcome.shared_damage.empty() || outcome.difference.empty()) disputed_ids_ = {};
-  if (outcome.is_independent && state_.origin != options_.name &&
-      write_copy_origin(options_.data_directory, {options_.name, options_.name})) {
-    state_.origin = options_.name;
-  }
 }
 
 }  // namespace fta::catalog_member

@@ -2,7 +2,6 @@
 // reports: the supervisor keeps an unverified member from leading, and replaces a damaged one.
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <mutex>
@@ -11,7 +10,6 @@
 #include "catalog_member/findings_publisher.h"
 #include "catalog_member/system_table_freezer.h"
 #include "catalog_member/verification_pass.h"
-#include "catalog_member/xact_scrubber.h"
 
 namespace fta::catalog_member {
 
@@ -54,12 +52,13 @@ class Verifier {
   std::optional<PassPlan> plan_pass();
   bool is_repeated_difference(const Difference& difference) const;
   void record_failure(const Error& error);
+  Status save_origin(bool has_witness);
   void record_outcome(const PassOutcome& outcome, double started_at_s);
 
   const VerifierOptions options_;
-  FindingsPublisher publisher_;  // Only watch_peers uses it.
-  SystemTableFreezer freezer_;   // Only freeze_system_tables uses it.
-  XactScrubber scrubber_;        // Only scrub_xact_files uses it.
+  FindingsPublisher publisher_;           // Only watch_peers uses it.
+  SystemTableFreezer freezer_;            // Only freeze_system_tables uses it.
+  std::optional<Session> scrub_session_;  // Only scrub_xact_files uses it.
 
   mutable std::mutex mutex_;
   VerificationState state_;
@@ -75,12 +74,12 @@ class Verifier {
   double earliest_pass_at_s_ = 0;
   int64_t copy_number_ = 0;
   bool is_origin_known_ = false;
+  bool needs_witness_ = false;  // It was verified without an independent copy.
   bool has_primary_ = false;
   bool has_shared_damage_ = false;
   bool is_pass_requested_ = false;
   bool ignores_absent_members_ = false;
-  std::atomic<bool> is_trusted_ = false;  // By an operator, so a lost commit does not count as damage.
-  std::stop_source periodic_pass_stop_;   // A requested pass replaces a periodic one, which is slower.
+  std::stop_source periodic_pass_stop_;  // A requested pass replaces a periodic one, which is slower.
 
   std::jthread watch_thread_;
   std::jthread pass_thread_;

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg2
 import pytest
 
-from catalog_harness import MEMBERS, Catalog, signal_processes, start_catalog
+from catalog_harness import MEMBERS, fork_primary, Catalog, signal_processes, start_catalog
 from harness import wait_until
 from page_damage import PAGE_BYTES, Page, advance_xact_pages, evict_shared_buffers
 
@@ -78,7 +78,8 @@ def wait_until_independent(catalog):
     """Waits until no member counts as a mere clone."""
     for name in MEMBERS:
         path = catalog.get_data_directory(name) / "postgresql/fta_origin.json"
-        wait_until(lambda: json.loads(path.read_text())["origin"] == name, 120, f"the confirmation of {name}")
+        wait_until(lambda: (record := json.loads(path.read_text()))["origin"] == name
+                   and record.get("has_witness", True), 120, f"the confirmation of {name}")
 
 
 @pytest.mark.parametrize("table", ["files", "entries"])
@@ -215,14 +216,8 @@ def test_commit_that_waited_for_its_quorum_does_not_look_like_damage(catalog):
 
 
 def test_rewind_does_not_look_like_damage(catalog):
-    primary, *standbys = catalog.get_roles()
     fill_probe_table(catalog)
-    receiver_pids = signal_processes(catalog, standbys, "walreceiver", signal.SIGSTOP)
-    catalog.get_member(primary).query(f"INSERT INTO public.probe SELECT generate_series(-20000, {-ROW_COUNT - 1})")
-    catalog.kill(primary)
-    for pid in receiver_pids:
-        os.kill(pid, signal.SIGKILL)
-    catalog.wait_for_leader("catalog", excluded_name=primary)
+    primary = fork_primary(catalog, f"INSERT INTO public.probe SELECT generate_series(-20000, {-ROW_COUNT - 1})")
     catalog.start(primary)
     catalog.check_recovery()
     assert -20000 not in catalog.read_ids(primary)
@@ -271,11 +266,7 @@ def test_damaged_member_with_the_most_wal_supplies_it_but_does_not_lead_after_a_
 def test_forked_member_is_rewound_to_decide_a_dispute_at_a_cold_start(catalog):
     forked, *others = catalog.get_roles()
     damage_page = prepare_stale_page(catalog, others[1])
-    receiver_pids = signal_processes(catalog, others, "walreceiver", signal.SIGSTOP)
-    catalog.get_member(forked).query("INSERT INTO public.probe VALUES (-1)")
-    catalog.kill(forked)
-    for pid in receiver_pids:
-        os.kill(pid, signal.SIGKILL)
+    assert fork_primary(catalog) == forked
     catalog.check_rows()
     for name in others:
         catalog.write_checkpoints(name)
@@ -320,15 +311,10 @@ def has_first_xact_page(catalog, name):
 def test_members_recover_after_a_copy_from_a_primary_with_damaged_pg_xact(catalog, copy, damage):
     """The primary can still have the intact page in its buffers, and no periodic pass is due."""
     wait_until_independent(catalog)
-    former, *standbys = catalog.get_roles()
     advance_xact_pages(catalog.get_member(), catalog.get_member(), 2)
     for name in MEMBERS:
         catalog.write_checkpoints(name)
-    receiver_pids = signal_processes(catalog, standbys, "walreceiver", signal.SIGSTOP)
-    catalog.get_member(former).query("INSERT INTO public.probe VALUES (-1)")
-    catalog.kill(former)
-    for pid in receiver_pids:
-        os.kill(pid, signal.SIGKILL)
+    former = fork_primary(catalog)
     damage(get_first_xact_page(catalog, catalog.wait_for_leader("catalog", excluded_name=former)))
     if copy == "clone":
         catalog.replace_disk(former, "empty")
@@ -344,9 +330,9 @@ def test_cleared_commit_bit_is_found_while_the_intact_page_is_in_the_buffers(cat
     catalog.acknowledged_ids.add(-1)
     advance_xact_pages(catalog.get_member(), catalog.get_member(name), 1)
     catalog.write_checkpoints(name)
-    catalog.get_member(name).locate_commit_bit(transaction_id).clear()
+    (commit_bit := catalog.get_member(name).locate_commit_bit(transaction_id)).clear()
     wait_until(lambda: "discarding the damaged data" in catalog.read_log(name))
-    assert f"lacks the commit of transaction {transaction_id}" in catalog.read_log(name)
+    assert f"is damaged: block {commit_bit.page.block} of pg_xact/0000" in catalog.read_log(name)
     catalog.check_recovery()
 
 
