@@ -35,7 +35,7 @@ This prevents the spread only while the server has the page cached or does not n
 
 - A commit timestamp can reach the disk before its WAL. After a crash in that instant the member is cloned needlessly.
 - If a lost commit is in every copy, such as after the restore of a damaged backup, the trusted primary leads, and its standbys are
-  cloned again and again.
+  cloned again and again. [Since fixed](bug-x13-shared-lost-commit.md); the [page guard](bug-x01-damaged-page-under-a-primary.md) now prevents the spread.
 
 ## After the changes
 

@@ -1,0 +1,30 @@
+# X1: a damaged page under a running primary gave wrong answers
+
+**Found by:** the project's own history checker and journal.
+
+**How it showed:** After one lost write, an archived file answered 404 or a deleted one returned. Once the primary wrote to the page, all members had the damage.
+The checker had an allowance for this, which is now deleted.
+
+**Cause:** PostgreSQL accepts a page of zeros, an older version of a page and a shorter file. Only the next pass compared the rows.
+
+**Fix:** `src/page_guard` interposes on the server's file calls, and fails a read that contradicts the last write or first read.
+
+| Question | Decision |
+|---|---|
+| A restart of the postmaster | The supervisor owns the table, so a demoted primary needs no new pass. A page whose write was interrupted becomes unknown; replay rewrites it |
+| Base backups and rewinds hold no buffer lock | Each page has a version. A mismatch counts only if the version was the same before and after the read. `pg_rewind` reads through stdio, and both trust directory listings, so `fopen` and `opendir` are covered too |
+| A full table, or a library that does not load | The access fails, or the server exits. Nothing runs unguarded |
+| The verdict | The library writes its own log line, so it does not depend on how PostgreSQL words or handles the error |
+| Installation | The library is embedded in `fta` and loaded from a memory file, so neither permissions nor `noexec` matter |
+
+Two attempts failed:
+
+- The first version computed the checksum from the caller's buffer. Damage seed 9503 then judged an intact member damaged, because PostgreSQL changes a page
+  of `pg_multixact` while it writes it. The guard now writes a copy. The checker's new `false_damage_verdict` found this.
+- Setting `LD_PRELOAD` in the supervisor broke wrappers that set it too. The server now loads the library through an argument, and executes itself again.
+
+It costs about 0.5 µs of CPU for each page that is read from the page cache (3.3 before, 3.8 after), and 2 µs for each page that a new table gets (18.9 before, 20.9 after).
+These are medians for one backend and a table of 20,000 pages with 16 MiB of shared buffers, averaged over two runs of the test build on a loaded machine.
+A damaged standby whose replay needs the page stops confirming commits until it is cloned.
+
+**Test:** `tests/system/test_page_guard.py`, `src/page_guard/page_table_test.cc`, and `campaign.py --damage-seeds`. On 36844ca the stale page gave 404.
