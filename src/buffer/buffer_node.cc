@@ -35,7 +35,8 @@ struct BufferNode::Parts {
   }
 
   void fill_report(catalog::NodeReport& report) {
-    local.table.set_repack_reserve(context.membership.get_nodes()->leader.repack_reserve_fraction);
+    const catalog::LeaderInfo leader = context.membership.get_nodes()->leader;
+    local.table.set_repack_reserve(leader.repack_reserve_fraction, leader.repack_headroom_bytes);
     report.buffer = local.table.get_report();
     health.fill_report(report);
     if (const Status status = local.get_disk_status(); !status) {

@@ -304,9 +304,10 @@ std::optional<ReplicaInfo> ReplicaTable::find(ReplicaId replica_id) const {
   return found == entries_.end() ? std::nullopt : std::optional<ReplicaInfo>(found->second);
 }
 
-void ReplicaTable::set_repack_reserve(double fraction) {
+void ReplicaTable::set_repack_reserve(double fraction, int64_t headroom_bytes) {
   const std::lock_guard lock(mutex_);
   ledger_.set_repack_reserve(fraction * ledger_.get_capacity_bytes());
+  ledger_.set_repack_headroom(headroom_bytes);
 }
 
 catalog::BufferReport ReplicaTable::get_report() const {

@@ -54,8 +54,8 @@ class ReplicaTable {
  public:
   explicit ReplicaTable(const SpaceLedger& ledger) : ledger_(ledger) {}
 
-  // See SpaceLedger::set_repack_reserve. `fraction` is of the capacity.
-  void set_repack_reserve(double fraction);
+  // See SpaceLedger::set_repack_reserve and set_repack_headroom. `fraction` is of the capacity.
+  void set_repack_reserve(double fraction, int64_t headroom_bytes);
 
   // Adds a replica that was found on the disk.
   void insert(ReplicaKey key, int64_t size, ReplicaState state);

@@ -20,7 +20,7 @@ Status SpaceLedger::reserve_bytes(SpaceClass space_class, int64_t reserved_bytes
   const bool is_claimant = total_bytes >= claim.size;
   const int64_t available_bytes =
       (may_exceed_limit(space_class, reserved_bytes, total_bytes) ? get_free_bytes()
-                                                                  : get_available_bytes(space_class)) -
+                                                                  : get_available_bytes(space_class, reserved_bytes)) -
       (is_claimant || !can_satisfy_claim(space_class) ? 0 : claim.withheld_bytes);
 
   if (total_bytes - reserved_bytes > available_bytes) {
@@ -59,7 +59,15 @@ int64_t SpaceLedger::get_total_held_bytes() const {
   return held_bytes;
 }
 
-int64_t SpaceLedger::get_available_bytes(SpaceClass space_class) const {
+// Files within repack's floor do not use it up, because they can be repairs that wait for the repack.
+int64_t SpaceLedger::get_unused_headroom_bytes() const {
+  const Account& repack = get_account(SpaceClass::repack);
+  if (repack_headroom_bytes_ <= repack.floor_bytes) return 0;
+  return std::clamp<int64_t>(repack_headroom_bytes_ + repack.floor_bytes - repack.held_bytes, 0,
+                             repack_headroom_bytes_);
+}
+
+int64_t SpaceLedger::get_available_bytes(SpaceClass space_class, int64_t reserved_bytes) const {
   const Account& own = get_account(space_class);
   const int64_t free_bytes = get_free_bytes();
   int64_t shared_bytes = free_bytes;
@@ -67,12 +75,25 @@ int64_t SpaceLedger::get_available_bytes(SpaceClass space_class) const {
     if (&other == &own) continue;
     shared_bytes -= std::max({other.floor_bytes, other.reserve_bytes, other.held_bytes}) - other.held_bytes;
   }
-  return std::max<int64_t>(std::min(free_bytes, std::max(shared_bytes, own.floor_bytes - own.held_bytes)), 0);
+  const int64_t headroom_bytes = get_unused_headroom_bytes();
+  int64_t max_bytes = free_bytes;
+  if (space_class == SpaceClass::repack) {
+    shared_bytes = std::max(shared_bytes, headroom_bytes);
+  } else if (own.held_bytes > reserved_bytes) {
+    const Account& recall = get_account(SpaceClass::recall);
+    const int64_t recall_floor_bytes =
+        &own == &recall ? 0 : std::max<int64_t>(0, recall.floor_bytes - recall.held_bytes);
+    shared_bytes = std::min(shared_bytes, free_bytes - headroom_bytes - recall_floor_bytes);
+    max_bytes -= std::min(headroom_bytes, get_account(SpaceClass::repack).reserve_bytes);
+  }
+  return std::max<int64_t>(std::min(max_bytes, std::max(shared_bytes, own.floor_bytes - own.held_bytes)), 0);
 }
 
 int64_t SpaceLedger::get_max_file_bytes(SpaceClass space_class) const {
   const int64_t available_bytes = get_available_bytes(space_class);
-  return available_bytes < get_limit_bytes(space_class) ? available_bytes : get_free_bytes();
+  return available_bytes < get_limit_bytes(space_class)
+             ? available_bytes
+             : std::max(available_bytes, get_max_oversize_bytes(space_class));
 }
 
 int64_t SpaceLedger::get_max_oversize_bytes(SpaceClass space_class) const {
@@ -84,7 +105,8 @@ int64_t SpaceLedger::get_max_oversize_bytes(SpaceClass space_class) const {
 bool SpaceLedger::can_satisfy_claim(SpaceClass space_class) const {
   const Account& account = get_account(space_class);
   const bool is_oversize = account.claim.size > get_limit_bytes(space_class);
-  return account.claim.size <= account.held_bytes + (is_oversize ? get_free_bytes() : get_available_bytes(space_class));
+  return account.claim.size <=
+         account.held_bytes + (is_oversize ? get_free_bytes() : get_available_bytes(space_class, account.held_bytes));
 }
 
 bool SpaceLedger::may_exceed_limit(SpaceClass space_class, int64_t reserved_bytes, int64_t total_bytes) const {

@@ -12,7 +12,8 @@ namespace fta::buffer {
 using catalog::SpaceClass;
 
 // Counts the bytes that cannot be evicted ("held"), by class. All other bytes are free space. Each class has a floor
-// that the others cannot reserve, except with one file that is larger than the limit of its class.
+// that the others cannot reserve, except with one file that is larger than the limit of its class, or than repack's
+// floor.
 class SpaceLedger {
  public:
   static constexpr int kClassCount = 3;
@@ -36,12 +37,18 @@ class SpaceLedger {
   // Keeps `byte_count` for repack like a floor, except that the other classes' floors take precedence.
   void set_repack_reserve(int64_t byte_count) { get_account(SpaceClass::repack).reserve_bytes = byte_count; }
 
+  // The size of the largest file that a repack may have to read. If it exceeds repack's floor, repack can take that
+  // many free bytes even from the other floors, and the other classes leave them unless they hold no other file. Their
+  // floors take precedence, except over the part that is within the repack reserve.
+  void set_repack_headroom(int64_t byte_count) { repack_headroom_bytes_ = byte_count; }
+
   // Ends the claim that a stored file of `size` bytes satisfies.
   void record_stored_file(SpaceClass space_class, int64_t size);
 
   int64_t get_held_bytes(SpaceClass space_class) const { return get_account(space_class).held_bytes; }
   int64_t get_total_held_bytes() const;
-  int64_t get_available_bytes(SpaceClass space_class) const;
+  // For a file that has reserved_bytes already.
+  int64_t get_available_bytes(SpaceClass space_class, int64_t reserved_bytes = 0) const;
   // The size up to which every file could be reserved now. Can exceed the limit of the class.
   int64_t get_max_file_bytes(SpaceClass space_class) const;
   // Files above the limit of the class could be reserved now up to this size, even if smaller ones could not. Zero if
@@ -67,6 +74,7 @@ class SpaceLedger {
     Claim claim;
   };
 
+  int64_t get_unused_headroom_bytes() const;
   bool can_satisfy_claim(SpaceClass space_class) const;
   int64_t get_free_bytes() const { return capacity_bytes_ - get_total_held_bytes(); }
   // Whether a file of `total_bytes` is above the limit of its class, and the other files of the class are within it.
@@ -75,6 +83,7 @@ class SpaceLedger {
   const Account& get_account(SpaceClass space_class) const { return accounts_[static_cast<int>(space_class)]; }
 
   int64_t capacity_bytes_;
+  int64_t repack_headroom_bytes_ = 0;
   std::array<Account, kClassCount> accounts_;
 };
 

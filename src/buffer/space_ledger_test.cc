@@ -32,6 +32,43 @@ TEST(SpaceLedger, KeepsTheRepackReserveBeyondTheFloorsOfOtherClasses) {
   EXPECT_EQ(ledger.get_available_bytes(repack), 330);
 }
 
+TEST(SpaceLedger, FullBufferLeavesRepackSpaceForTheLargestFile) {
+  SpaceLedger ledger(kCapacity, kFloors);
+  ledger.set_repack_headroom(200);
+  for (const SpaceClass space_class : {ingest, recall}) {
+    while (ledger.reserve_bytes(space_class, 0, 5, 0)) {
+    }
+  }
+  EXPECT_EQ(ledger.get_held_bytes(ingest), 730);
+  EXPECT_EQ(ledger.get_held_bytes(recall), 70);
+  EXPECT_TRUE(ledger.reserve_bytes(repack, 0, 200, 0));
+}
+
+TEST(SpaceLedger, RepackTakesOneLargeFileFromTheUnusedIngestFloor) {
+  SpaceLedger ledger(kCapacity, kFloors);
+  ledger.set_repack_headroom(200);
+  ledger.charge_bytes(recall, 370);
+  EXPECT_EQ(ledger.get_max_file_bytes(repack), 200);
+  EXPECT_TRUE(ledger.reserve_bytes(repack, 0, 200, 0));
+  EXPECT_FALSE(ledger.reserve_bytes(repack, 0, 200, 0));
+}
+
+TEST(SpaceLedger, HeadroomReducesTheIngestFloorOnlyWithARepackReserve) {
+  SpaceLedger ledger(kCapacity, kFloors);
+  ledger.set_repack_headroom(200);
+  ledger.charge_bytes(recall, 370);
+  ledger.charge_bytes(ingest, 100);
+  EXPECT_EQ(ledger.get_available_bytes(ingest), 500);
+  ledger.set_repack_reserve(350);
+  EXPECT_EQ(ledger.get_available_bytes(ingest), 330);
+}
+
+TEST(SpaceLedger, HeadroomDoesNotLimitTheSizeOfAnUpload) {
+  SpaceLedger ledger(kCapacity, kFloors);
+  ledger.set_repack_headroom(800);
+  for (int64_t size = 0; size < 800; size += 100) ASSERT_TRUE(ledger.reserve_bytes(ingest, size, size + 100, 0));
+}
+
 TEST(SpaceLedger, WithholdsRepackSpaceOnlyWhileTheRefusedFileIsRetried) {
   SpaceLedger ledger(kCapacity, kFloors);
   ASSERT_TRUE(ledger.reserve_bytes(repack, 0, 320, 0));
@@ -67,6 +104,7 @@ RC_GTEST_PROP(SpaceLedger, ReportsExactlyTheSizesThatItAdmits, ()) {
   for (const SpaceClass held_class : {ingest, recall, repack}) {
     if (*rc::gen::arbitrary<bool>()) ledger.charge_bytes(held_class, draw_bytes(450));
   }
+  if (*rc::gen::arbitrary<bool>()) ledger.set_repack_headroom(draw_bytes(kCapacity));
   const SpaceClass space_class = *rc::gen::element(recall, repack);
   for (int64_t size = 1; size <= kCapacity; ++size) {
     const bool is_reported =

@@ -60,6 +60,7 @@ bool are_reports_equivalent(const NodeReport& first, const NodeReport& second) {
   };
   return first.buffer == second.buffer && first.backup == second.backup && first.alarms == second.alarms &&
          first.repack_reserve_fraction == second.repack_reserve_fraction &&
+         first.repack_headroom_bytes == second.repack_headroom_bytes &&
          std::ranges::equal(first.counters, second.counters, are_counters_equivalent) &&
          std::ranges::equal(first.drives, second.drives, {}, &DriveStatus::sequence_number,
                             &DriveStatus::sequence_number);

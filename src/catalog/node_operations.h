@@ -57,7 +57,8 @@ struct NodeReport {
   // It is the backpressure that keeps the reclaim deadline.
   double repack_reserve_fraction = 0;
   std::vector<DriveStatus> drives;
-  FTA_FIELDS(NodeReport, drives, buffer, backup, counters, alarms, repack_reserve_fraction)
+  int64_t repack_headroom_bytes = 0;  // The leader only: the largest file on tape. See SpaceLedger.
+  FTA_FIELDS(NodeReport, drives, buffer, backup, counters, alarms, repack_reserve_fraction, repack_headroom_bytes)
 };
 
 struct NodeInfo {
@@ -111,9 +112,10 @@ struct LeaderInfo {
   Term term;
   Incarnation incarnation;
   bool is_lost = false;                // There is no leader, or its process has been replaced or is silent.
-  double repack_reserve_fraction = 0;  // From its NodeReport.
+  double repack_reserve_fraction = 0;  // From its NodeReport, like the next.
+  int64_t repack_headroom_bytes = 0;
   bool operator==(const LeaderInfo&) const = default;
-  FTA_FIELDS(LeaderInfo, term, incarnation, is_lost, repack_reserve_fraction)
+  FTA_FIELDS(LeaderInfo, term, incarnation, is_lost, repack_reserve_fraction, repack_headroom_bytes)
 };
 
 struct Leadership {

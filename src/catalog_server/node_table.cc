@@ -102,6 +102,7 @@ void NodeTable::update_leader() {
     const Node& node = nodes_.at(node_id);
     leader.is_lost = !node.info.is_alive || leases_.get_silence_s(node_id) >= leader_timeout_s_;
     leader.repack_reserve_fraction = node.record.get_latest().report.repack_reserve_fraction;
+    leader.repack_headroom_bytes = node.record.get_latest().report.repack_headroom_bytes;
   }
   feed_.set_leader(leader);
 }
