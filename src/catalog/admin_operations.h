@@ -92,7 +92,7 @@ struct SetTapesDisabled {
   FTA_FIELDS(SetTapesDisabled, names, is_disabled, identity)
 };
 
-// Rewrites the live files to other tapes, after which the tapes become scratch. item_count excludes scratch tapes.
+// Queues the rewrite of the live files, after which the tapes become scratch. item_count excludes scratch tapes.
 struct RepackTapes {
   FTA_OPERATION(repack_tapes, single, ItemCount)
   std::vector<std::string> names;

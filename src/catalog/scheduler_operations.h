@@ -69,7 +69,8 @@ struct PoolName {
   PoolId pool_id;
   std::string name;
   int64_t migration_bytes = 0;  // The space that class migrations will take, which ingest must leave.
-  FTA_FIELDS(PoolName, pool_id, name, migration_bytes)
+  bool is_stalled = false;      // See ApplyDecisions.
+  FTA_FIELDS(PoolName, pool_id, name, migration_bytes, is_stalled)
 };
 
 struct SchedulerView {
@@ -150,10 +151,12 @@ struct ApplyDecisions {
   // repack can hold all of the repack space.
   std::vector<TapeId> borrowing_tape_ids;
   int64_t small_request_file_count = kSmallRequestFileCount;
-  double popularity_window_s = 0;  // See PopularDataset. Zero: no dataset is popular.
+  double popularity_window_s = 0;          // See PopularDataset. Zero: no dataset is popular.
+  std::vector<TapeId> suspended_tape_ids;  // Their repacks lose their jobs, until they are started again.
+  std::vector<PoolId> stalled_pool_ids;    // Sorted. Replaces the pools whose rewrites get no read and no buffer space.
   FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, suffix_repack_tape_ids, library_costs,
              blocked_users, expedited_tape_ids, unblocked_tape_ids, borrowing_tape_ids, small_request_file_count,
-             popularity_window_s)
+             popularity_window_s, suspended_tape_ids, stalled_pool_ids)
 };
 
 // Moves up to 2,000 of the tape's recalls to other usable copies. A repeat can move the next 2,000.

@@ -35,7 +35,7 @@ struct TapeInfo {
   int64_t live_bytes = 0;
   int64_t dead_bytes = 0;      // Payload of deleted and rewritten files, until their erasure is recorded.
   int64_t detached_bytes = 0;  // Payload of lost copies that no longer occupy it, and await a rewrite in its pool.
-  int64_t max_file_bytes = 0;  // The largest file that it has ever held.
+  int64_t max_file_bytes = 0;  // The largest file since it was last scratch.
   bool is_scratch = false;     // This generation has no segment.
   bool is_full = false;
   bool is_repacking = false;
@@ -62,12 +62,14 @@ struct TapeInfo {
   std::optional<double> oldest_delete_uptime_s;
   std::optional<double> tail_since_uptime_s;
   bool has_read_backs = false;  // Some of its segments must be read before other copies of their files are dropped.
+  bool is_repack_requested = false;  // It is to be emptied, once the leader admits the repack.
+  int64_t lost_bytes = 0;            // Payload of the lost files from repack_position on, as of its last sweep.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths,
              past_end_positions, end_position, live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes,
              is_scratch, is_full, is_repacking, is_disabled, is_disputed, intact_length, oldest_delete_at_s,
              tail_since_s, retry_at_s, failed_drive_id, verified_at_s, verify_position, first_dead_position,
              repack_position, prefix_delete_at_s, last_purge_at_s, is_retired, last_purge_uptime_s,
-             oldest_delete_uptime_s, tail_since_uptime_s, has_read_backs)
+             oldest_delete_uptime_s, tail_since_uptime_s, has_read_backs, is_repack_requested, lost_bytes)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };

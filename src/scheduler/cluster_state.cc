@@ -38,6 +38,15 @@ void set_membership(std::set<TapeId>& tape_ids, TapeId tape_id, bool is_member) 
   }
 }
 
+// A purge also reduces live_bytes, but moves no file.
+bool has_reclaim_progressed(const catalog::TapeInfo& before, const catalog::TapeInfo& after) {
+  const auto get_stage = [](const catalog::TapeInfo& tape) {
+    return std::tuple(tape.generation, tape.is_repacking, tape.oldest_delete_at_s || tape.tail_since_s);
+  };
+  return get_stage(before) != get_stage(after) ||
+         (after.live_bytes < before.live_bytes && after.last_purge_at_s == before.last_purge_at_s);
+}
+
 }  // namespace
 
 DriveModel::DriveModel(const TapeSettings& tape_settings)
@@ -113,6 +122,7 @@ void ClusterState::apply_view(catalog::SchedulerView view) {
     if (entry == pools.end()) continue;
     entry->second.name = std::move(pool.name);
     entry->second.migration_bytes = pool.migration_bytes;
+    entry->second.is_stalled = pool.is_stalled;
   }
   apply_drives(std::move(view.drives));
   advance_expected_drives(elapsed_s);
@@ -176,6 +186,7 @@ void ClusterState::apply_tape(const catalog::TapeInfo& info, double rate_weight)
     pool.write_times.observed_s += std::exchange(tape.unrecorded_write_s, 0) - model.timings.flush_s;
     pool.write_times.nominal_s += model.get_transfer_s(info.end_position - tape.end_position);
   }
+  if (is_new || has_reclaim_progressed(tape, info)) tape.progressed_at_s = now_s;
   static_cast<catalog::TapeInfo&>(tape) = info;
   // During a rolling upgrade the catalog can lack the service times. No grace period ends until it has them.
   if (uptime_s == 0 && tape.last_purge_at_s) tape.last_purge_uptime_s = 0;

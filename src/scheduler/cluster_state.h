@@ -34,12 +34,17 @@ struct TapeState : catalog::TapeInfo {
   bool is_repack_target = false;     // Its last write mount was a repack.
   double used_at_s = 0;              // When it last had a mount.
   double unrecorded_write_s = 0;     // The time that its write mount has spent on data that is not recorded yet.
+  double progressed_at_s = 0;        // When its reclaim last became due or advanced, or this leader first saw it.
 
   int64_t get_free_bytes() const { return capacity_bytes - end_position; }
   bool has_mount() const { return drive != nullptr && drive->mount && drive->mount->tape_id == tape_id; }
   bool is_loaded_and_idle() const { return drive != nullptr && drive->is_usable && !drive->mount; }
   // A repack or a truncation is about to replace its content, so it needs no write, erase or verification.
   bool is_being_reclaimed() const { return is_repacking || intact_length; }
+  // True if its repack has only lost files left to move.
+  bool is_blocked_by_lost_files() const {
+    return is_repacking && lost_bytes > 0 && live_bytes - repack_position <= lost_bytes;
+  }
   // False if the catalog refuses to write or erase it.
   bool is_modifiable() const { return !is_disabled && !is_disputed; }
   bool is_appendable() const { return !is_full && is_modifiable() && !is_being_reclaimed(); }
@@ -57,6 +62,7 @@ struct PoolState {
   QueueSummary repack_queue;
   int64_t held_bytes = 0;
   int64_t migration_bytes = 0;    // See catalog::PoolName.
+  bool is_stalled = false;        // See catalog::PoolName.
   double ingest_bytes_per_s = 0;  // Can be negative just after queued files were deleted.
   WriteTimes write_times;
   std::vector<const TapeState*> tapes;

@@ -76,6 +76,7 @@ void Leader::fill_report(catalog::NodeReport& report) const {
   const std::lock_guard lock(report_mutex_);
   report.alarms.insert(report.alarms.end(), alarms_.begin(), alarms_.end());
   report.repack_reserve_fraction = repack_reserve_fraction_;
+  report.repack_headroom_bytes = repack_headroom_bytes_;
 }
 
 Status Leader::run_tick() {
@@ -101,6 +102,7 @@ Status Leader::run_tick() {
     const std::lock_guard lock(report_mutex_);
     alarms_ = policy_.get_alarms();
     repack_reserve_fraction_ = policy_.get_repack_reserve_fraction();
+    repack_headroom_bytes_ = policy_.get_repack_headroom_bytes();
   }
 
   const bool is_applied = FTA_TRY(apply_decisions(decisions));
@@ -113,7 +115,8 @@ Status Leader::run_tick() {
 // Returns false if the catalog already holds the decisions.
 Result<bool> Leader::apply_decisions(const catalog::ApplyDecisions& decisions) {
   const bool has_orders = !decisions.mounts.empty() || !decisions.stopped_mount_ids.empty() ||
-                          !decisions.repack_tape_ids.empty() || !decisions.rerouted_tape_ids.empty();
+                          !decisions.repack_tape_ids.empty() || !decisions.suspended_tape_ids.empty() ||
+                          !decisions.rerouted_tape_ids.empty();
   std::string request = has_orders ? "" : format_json(decisions);
   if (!has_orders && request == applied_request_ && get_monotonic_s() < applied_at_s_ + kReapplyIntervalS) return false;
   applied_request_.clear();

@@ -42,6 +42,7 @@ class Leader {
   mutable std::mutex report_mutex_;
   std::vector<std::string> alarms_;
   double repack_reserve_fraction_ = 0;
+  int64_t repack_headroom_bytes_ = 0;
   maintenance::MaintenanceTasks maintenance_tasks_;
   std::jthread tick_thread_;
 };

@@ -148,7 +148,10 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
     plan_ = plan_reclaim(state);
     decisions.repack_tape_ids = plan_.repack_tape_ids;
     decisions.suffix_repack_tape_ids = plan_.suffix_repack_tape_ids;
+    decisions.suspended_tape_ids = plan_.suspended_tape_ids;
+    stalled_pool_ids_ = stalled_pool_detector_.list_stalled_pools(state);
   }
+  decisions.stalled_pool_ids = stalled_pool_ids_;
   decisions.borrowing_tape_ids = plan_.borrowing_tape_ids;
   decisions.blocked_users = select_blocked_users(state);
 
@@ -163,6 +166,7 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
     add_baseline_demands(state, *decisions.blocked_users, demands);
   }
   add_maintenance_demands(state, plan_, demands);
+  const std::vector<MountId> interrupted_mount_ids = put_erases_before_reads(state, plan_, demands);
   plan_.guarantee.promote_demands(state, demands);
   // `state` does not yet hold back the space of the repacks that start in this tick.
   for (const TapeId tape_id : decisions.repack_tape_ids) {
@@ -174,6 +178,7 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
   const Assignment assignment = assign_drives(state, demands);
   decisions.mounts = assignment.mounts;
   if (is_adaptive) decisions.stopped_mount_ids = select_preemptions(state, demands, assignment);
+  std::ranges::copy(interrupted_mount_ids, std::back_inserter(decisions.stopped_mount_ids));
   if (state.tuning.should_expedite_reads) expedite_tapes(state, demands, decisions);
   if (state.model.has_costly_mounts())
     decisions.popularity_window_s = state.tuning.popularity_window_cycles * state.model.cycle_s;

@@ -3,6 +3,7 @@
 
 #include "scheduler/drive_assignment.h"
 #include "scheduler/reclaim_plan.h"
+#include "scheduler/stalled_pools.h"
 
 namespace fta::scheduler {
 
@@ -14,6 +15,7 @@ class Policy {
 
   const std::vector<std::string>& get_alarms() const { return plan_.alarms; }
   double get_repack_reserve_fraction() const { return plan_.guarantee.get_buffer_fraction(); }
+  int64_t get_repack_headroom_bytes() const { return plan_.max_file_bytes; }
 
  private:
   void unload_tapes(const ClusterState& state, const Assignment& assignment, catalog::ApplyDecisions& decisions);
@@ -24,6 +26,8 @@ class Policy {
 
   FairShare fair_share_;
   ReclaimPlan plan_;
+  StalledPoolDetector stalled_pool_detector_;
+  std::vector<PoolId> stalled_pool_ids_;
   std::optional<double> planned_at_s_;
   double balanced_at_s_ = 0;
   std::unordered_map<TapeId, double> rerouted_at_s_;

@@ -74,7 +74,8 @@ bool shares_reads(const std::vector<ReclaimTask>& tasks, size_t index) {
 // The share of the live files that the tape's repack moves, if framing is spread evenly.
 double get_moved_share(const ClusterState& state, const PoolSpace& space, const TapeState& tape) {
   int64_t position = tape.repack_position;
-  if (!tape.is_repacking && should_keep_prefix(state, space)) position = tape.first_dead_position.value_or(0);
+  if (!tape.is_repacking && !tape.is_repack_requested && should_keep_prefix(state, space))
+    position = tape.first_dead_position.value_or(0);
   if (position == 0) return 1;
   const double suffix_bytes = (1 - 1.0 * position / tape.end_position) * (tape.live_bytes + tape.dead_bytes);
   const int64_t dead_bytes = tape.prefix_delete_at_s ? 0 : tape.dead_bytes;  // Those known to be in the suffix.
@@ -99,10 +100,11 @@ void find_obstacles(const ClusterState& state, const std::map<PoolId, PoolSpace>
   for (ReclaimTask& task : tasks) {
     const TapeState& tape = *task.tape;
     if (state.count_usable_drives(tape.library_id) == 0) task.obstacle = "its library has no usable drive";
-    if (tape.is_disabled) {
+    if (tape.is_disabled && (tape.is_repacking || !tape.is_repack_requested)) {
       task.obstacle = "it is disabled";
-    } else if (tape.is_being_reclaimed() ||
-               (needs_repack(tape) && get_repack_bytes(tape) <= spaces.at(tape.pool_id).free_bytes)) {
+    } else if (tape.is_blocked_by_lost_files()) {
+      task.obstacle = "it holds lost files; list them with `fta lost`, and delete them";
+    } else if (tape.is_being_reclaimed() || (needs_repack(tape) && can_repack_alone(spaces.at(tape.pool_id), tape))) {
       progressing_pool_ids.insert(tape.pool_id);
     }
   }
@@ -151,7 +153,8 @@ void propagate_urgencies(std::vector<ReclaimTask>& tasks) {
 }  // namespace
 
 bool needs_repack(const TapeState& tape) {
-  return !tape.is_scratch && (tape.is_repacking || (tape.dead_bytes > 0 && tape.repack_position == 0));
+  return !tape.is_scratch &&
+         (tape.is_repacking || tape.is_repack_requested || (tape.dead_bytes > 0 && tape.repack_position == 0));
 }
 
 bool needs_erase(const TapeState& tape) {

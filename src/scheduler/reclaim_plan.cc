@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "scheduler/grace_period.h"
+#include "scheduler/reclaim_alarms.h"
 #include "scheduler/repack_starter.h"
 #include "scheduler/verify_selection.h"
 
@@ -17,7 +18,6 @@ constexpr double kMaxPurgeLagS = 1;
 constexpr double kShortageDeadRatio = 0.1;
 constexpr double kShortagePriority = 0.8;
 constexpr double kReadBackPriority = 0.15;  // At least; a repack can be waiting for it.
-constexpr double kWarningMargin = 0.15;     // Of reclaim_deadline_s: the time that an alarm leaves the operator.
 constexpr double kOwnStartUrgency = 0.7;
 constexpr double kCachedCycles = 3;
 
@@ -78,45 +78,19 @@ void start_early_repacks(const ClusterState& state, const std::vector<ReclaimTas
 }
 
 // True if the tape's repack has no buffer space, and no rewrite is about to free any. In a pool with no tape to spare
-// the space is then held by deferred repairs, which wait for this repack.
+// the space is then held by deferred repairs, which wait for this repack. The repairs of a stalled pool hold it too.
 bool should_borrow_recall_space(const ClusterState& state, const PoolSpace& space, const TapeState& tape) {
   const PoolState& pool = state.pools.at(tape.pool_id);
-  if (!is_exhausted(space) || space.has_repack_mount || pool.repack_queue.job_count > 0) return false;
+  if (space.has_repack_mount || pool.repack_queue.job_count > 0) return false;
+  const auto has_stalled_rewrites = [](const auto& entry) {
+    return entry.second.is_stalled && entry.second.repack_queue.job_count > 0;
+  };
+  if (!is_exhausted(space) && std::ranges::none_of(state.pools, has_stalled_rewrites)) return false;
   const auto queues = state.recall_queues.find(tape.tape_id);
   return queues != state.recall_queues.end() && std::ranges::all_of(queues->second, [&](const QueueSummary& queue) {
            return !state.buffer.can_store_file(queue.min_file_bytes, true) &&
                   state.buffer.can_store_file(queue.min_file_bytes, false);
          });
-}
-
-// An outage of drives or a disabled tape may end in time, so it counts only from when it uses up the warning margin.
-// A repack that runs is planned to end as late as the smaller safety margin.
-bool is_at_risk(const ClusterState& state, const ReclaimTask& task) {
-  const double deadline_s = state.settings.reclaim_deadline_s;
-  if (!task.obstacle.empty())
-    return task.obstacle == kNoSpaceObstacle || task.finish_at_s >= task.deadline_at_s - kWarningMargin * deadline_s;
-  const double margin = needs_repack(*task.tape) && !task.tape->is_repacking ? kWarningMargin : kSafetyMargin;
-  return task.finish_at_s > task.deadline_at_s || state.now_s >= task.deadline_at_s - margin * deadline_s;
-}
-
-// Names the tape that is predicted to be latest, relative to its deadline.
-void add_deadline_alarms(const ClusterState& state, const std::vector<ReclaimTask>& tasks, ReclaimPlan& plan) {
-  if (state.purge_lag_s > (1 - kWarningMargin) * state.settings.reclaim_deadline_s) {
-    plan.alarms.push_back(
-        fmt::format("reclaim_deadline_s is at risk: the purge is {:.0f} s behind", state.purge_lag_s));
-  }
-  std::vector<ReclaimTask> late_tasks;
-  std::ranges::copy_if(tasks, std::back_inserter(late_tasks), std::bind_front(is_at_risk, std::cref(state)));
-  if (late_tasks.empty()) return;
-  const ReclaimTask& latest = *std::ranges::max_element(late_tasks, {}, [](const ReclaimTask& task) {
-    return std::pair(!task.obstacle.empty(), task.finish_at_s - task.deadline_at_s);
-  });
-  const std::string prediction =
-      latest.obstacle.empty() ? fmt::format("its predicted finish is in {:.0f} s", latest.finish_at_s - state.now_s)
-                              : fmt::format("it cannot be reclaimed while {}", latest.obstacle);
-  plan.alarms.push_back(
-      fmt::format("reclaim_deadline_s is at risk for {} tapes; the deadline of tape {} is in {:.0f} s, and {}",
-                  late_tasks.size(), latest.tape->name, latest.deadline_at_s - state.now_s, prediction));
 }
 
 }  // namespace
@@ -150,6 +124,12 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     if (is_low_on_scratch(space)) plan.lifetime_s = min_lifetime_s;
     if (space.detached_bytes > 0) plan.max_priority = std::max(plan.max_priority, kShortagePriority);
     if (space.free_bytes < space.reserved_bytes) plan.overcommitted_pool_ids.insert(pool_id);
+    plan.max_file_bytes = std::max(plan.max_file_bytes, space.max_live_file_bytes);
+    if (lacks_large_tape(pool, space)) {
+      plan.alarms.push_back(
+          fmt::format("pool {} has no tape for new files of {} bytes that repack does not need; run `fta tape add`",
+                      pool.name, pool.ingest_queue.max_file_bytes));
+    }
     if (!is_exhausted(space)) continue;
     plan.exhausted_pool_ids.insert(pool_id);
     if (space.tape_count == 0 && pool.ingest_queue.job_count == 0) continue;  // All its tapes are retired.
@@ -166,6 +146,8 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     const double drive_multiple = tape.dead_bytes > 0 ? get_drive_multiple(state, task) : 0;
     if (drive_multiple > 0) starter.try_start(tape, drive_multiple);
     if (needs_erase(tape)) plan.erase_tape_ids.push_back(tape.tape_id);
+    if (needs_erase(tape) && (is_late || task.own_urgency >= kOwnStartUrgency))
+      plan.urgent_erase_tape_ids.push_back(tape.tape_id);
     if (!needs_erase(tape) && !tape.is_repacking) continue;
     // Work that is on schedule yields to users; it overtakes them as it falls behind.
     double priority = std::pow(std::max(task.urgency, is_late ? 1.0 : 0.0), 2) * state.tuning.repack_priority_factor;
@@ -179,13 +161,40 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     plan.priorities[tape.tape_id] = priority;
   }
   start_early_repacks(state, tasks, plan, starter);
+  starter.start_requested_repacks();
+  plan.suspended_tape_ids = starter.get_suspended_tapes();
   plan.repack_tape_ids = starter.finish_starts();
   std::ranges::copy_if(plan.repack_tape_ids, std::back_inserter(plan.suffix_repack_tape_ids), [&](TapeId tape_id) {
     return should_keep_prefix(state, starter.get_space(state.find_tape(tape_id)->pool_id));
   });
-  add_deadline_alarms(state, tasks, plan);
+  add_deadline_alarms(state, tasks, plan.alarms);
   plan.verify_tape_ids = select_verify_tapes(state);
   return plan;
+}
+
+std::vector<MountId> put_erases_before_reads(const ClusterState& state, const ReclaimPlan& plan,
+                                             std::vector<Demand>& demands) {
+  std::vector<MountId> mount_ids;
+  std::set<const TapeState*> tapes;
+  for (const TapeId tape_id : plan.urgent_erase_tape_ids) {
+    const TapeState* tape = state.find_tape(tape_id);
+    if (tape == nullptr || !needs_erase(*tape) || !tape->is_modifiable() || get_grace_left_s(state, *tape) > 0)
+      continue;
+    // After a failed mount the reads get a turn, because the tape may be readable but not erasable.
+    if (!tape->has_mount()) {
+      if (!tape->failed_drive_id) tapes.insert(tape);
+      continue;
+    }
+    const catalog::MountInfo& mount = *tape->drive->mount;
+    const double quantum_s = (tape->failed_drive_id ? state.tuning.long_quantum_cycles : 1) * state.model.cycle_s;
+    if (mount.kind == MountKind::read && !mount.should_stop && state.get_age_s(mount.created_at_s) >= quantum_s)
+      mount_ids.push_back(mount.mount_id);
+  }
+  for (Demand& demand : demands) {
+    if (demand.kind == MountKind::read && tapes.contains(demand.tape))
+      demand = {.kind = MountKind::erase, .tape = demand.tape, .priority = demand.priority, .remaining_s = 0};
+  }
+  return mount_ids;
 }
 
 void add_maintenance_demands(const ClusterState& state, const ReclaimPlan& plan, std::vector<Demand>& demands) {

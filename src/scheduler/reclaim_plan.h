@@ -13,6 +13,7 @@ bool can_repack_after_write(const ClusterState& state, const TapeState& tape, do
 struct ReclaimPlan {
   std::vector<TapeId> repack_tape_ids;         // To start now.
   std::vector<TapeId> suffix_repack_tape_ids;  // See ApplyDecisions.
+  std::vector<TapeId> suspended_tape_ids;      // See ApplyDecisions.
   // The tapes that are being repacked or need an erase. A priority of 1 means that the deadline is met only if the
   // work gets its share of the drives from now on.
   std::unordered_map<TapeId, double> priorities;
@@ -20,7 +21,9 @@ struct ReclaimPlan {
   ReclaimGuarantee guarantee;
   std::vector<TapeId> borrowing_tape_ids;  // See ApplyDecisions.
   std::vector<TapeId> erase_tape_ids;
+  std::vector<TapeId> urgent_erase_tape_ids;  // Those that no longer wait for the tape's recalls.
   std::vector<TapeId> verify_tape_ids;
+  int64_t max_file_bytes = 0;               // An upper bound of the largest file on tape.
   std::set<PoolId> exhausted_pool_ids;      // Ingest can get no new tape.
   std::set<PoolId> overcommitted_pool_ids;  // Ingest mounts hold reserved space, and must stop.
   std::vector<std::string> alarms;
@@ -32,6 +35,11 @@ struct ReclaimPlan {
 
 // Takes time linear in the number of tapes, so the policy calls it less often than it decides.
 ReclaimPlan plan_reclaim(const ClusterState& state);
+
+// Turns the read demands of the tapes with an urgent erase into erase demands, and returns their read mounts, which
+// must stop. Steady recalls would otherwise never release the tape.
+std::vector<MountId> put_erases_before_reads(const ClusterState& state, const ReclaimPlan& plan,
+                                             std::vector<Demand>& demands);
 
 // Appends the erase, verify and borrowing read mounts of `plan` that are still needed.
 void add_maintenance_demands(const ClusterState& state, const ReclaimPlan& plan, std::vector<Demand>& demands);

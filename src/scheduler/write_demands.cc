@@ -18,9 +18,8 @@ constexpr double kRewritesPerRead = 1.25;  // Write mounts per pool. Above 1, so
 constexpr double kMaxOutageWaitS = 600;
 constexpr double kMaxOutageWaitFraction = 0.03;  // Of reclaim_deadline_s.
 
-// Includes an upper bound of the framing.
 bool has_space(const TapeState& tape, int64_t file_bytes) {
-  return tape.get_free_bytes() >= file_bytes + file_bytes / 1000 + 1000;
+  return tape.get_free_bytes() >= get_framed_bytes(file_bytes);
 }
 
 // True if only an unload, an erase or a recent outage of its library keeps `tape` from being mounted.
@@ -163,10 +162,14 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   ranked_tapes.resize(sorted_count);
   std::vector<const TapeState*> tapes;
   int64_t unreserved_bytes = space.free_bytes - space.reserved_bytes;
+  int64_t large_file_bytes = std::max<int64_t>(0, space.unreserved_large_file_bytes);
   for (const auto& [rank, tape] : ranked_tapes) {
-    if (!is_repack && tape->get_free_bytes() > unreserved_bytes) continue;
+    if (!is_repack &&
+        (tape->get_free_bytes() > unreserved_bytes || get_large_file_space(space, *tape) > large_file_bytes))
+      continue;
     if (tape->is_scratch && scratch_count-- <= 0) continue;
     unreserved_bytes -= tape->get_free_bytes();
+    large_file_bytes -= get_large_file_space(space, *tape);
     tapes.push_back(tape);
   }
   // Only a pool with no other suitable tape overwrites deleted files in their grace period. A low rank is not enough,

@@ -101,6 +101,15 @@ class Catalog(Session):
                          error="", read_back_positions=[segment["position"] for segment in segments])
         self.maintain()
 
+    def repack_tape(self, name):
+        """Requests the repack as an operator, and admits it as the leader."""
+        self.require("repack_tapes", names=[name])
+        self.admit_repacks()
+
+    def admit_repacks(self):
+        self.require("apply_decisions", term=self.term, library_costs=[], mounts=[], repack_tape_ids=self.get_value(
+            "SELECT ARRAY(SELECT tape_id FROM tapes WHERE is_repack_requested)"))
+
     def build_eviction(self, node_index):
         node = self.buffers[node_index]
         return {"incarnation": node["incarnation"],

@@ -73,7 +73,7 @@ def test_tape_of_a_disputed_file_is_only_read(catalog, kind, mount_count):
 def test_dispute_suspends_a_repack(catalog):
     catalog.put("/f")
     catalog.archive()
-    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.repack_tape("L0-000001")
     set_disputes(catalog, tape_ids=[1])
     catalog.maintain()
     assert catalog.query("TABLE archive_jobs") == []
@@ -82,7 +82,7 @@ def test_dispute_suspends_a_repack(catalog):
 def test_tape_stays_disputed_after_a_queued_job_has_moved_its_disputed_file(catalog):
     file_id = catalog.put("/f")
     catalog.archive()
-    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.repack_tape("L0-000001")
     catalog.maintain()
     set_disputes(catalog, [file_id])
     catalog.archive([2], is_repack=True)

@@ -27,7 +27,7 @@ def archive_files(catalog, tape_pairs):
 def test_rewrite_of_a_file_that_lacks_its_other_copy_is_a_repack_job(catalog):
     catalog.put("/a")
     catalog.archive([1])
-    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.repack_tape("L0-000001")
     catalog.maintain()
     catalog.archive([2], is_repack=True)
     assert list_copy_tapes(catalog, "/a") == ["L0-000002"]
@@ -178,7 +178,7 @@ def test_rewrite_of_a_damaged_copy_leaves_the_space_of_a_running_repack(catalog,
     # The repack needs 210 bytes, and the claim charges the damaged copy 104.
     catalog.query("UPDATE tapes SET is_full = tape_id < 3, capacity_bytes = %s WHERE tape_id <= 3", capacity_bytes)
     catalog.query("UPDATE segments SET is_damaged = true WHERE tape_id = 2")
-    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.repack_tape("L0-000001")
     for file_id in reversed(file_ids):
         catalog.publish(file_id)
     jobs = catalog.claim(catalog.mount(3, "write", is_repack=True))["jobs"]

@@ -22,6 +22,6 @@ def test_repack_reads_the_copy_with_the_earliest_deadline(catalog, tape_id, tape
     archive_files(catalog, [(1, 4), (1, 4)])
     catalog.delete("/0")
     catalog.maintain()
-    catalog.require("repack_tapes", names=[tape_name])
+    catalog.repack_tape(tape_name)
     catalog.maintain()
     assert catalog.query("SELECT tape_id FROM recall_jobs") == [(tape_id,)]

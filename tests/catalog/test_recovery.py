@@ -200,7 +200,7 @@ def test_recall_fails_once_every_copy_has_failed_to_load_since_the_request(catal
 def test_repack_recalls_a_cached_file_that_is_evicted(catalog):
     file_id = catalog.put("/f")
     catalog.archive()
-    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.repack_tape("L0-000001")
     catalog.maintain()
     assert [poll_notices(catalog, node)[-1]["state"] for node in catalog.buffers] == ["repack_queued", "spare"]
     assert catalog.evict_all() == ["removed", "removed"]

@@ -16,8 +16,9 @@ def test_scratch_tape_that_is_retired_during_its_first_write_is_emptied(catalog)
     assert catalog.call("remove_tapes", names=["L0-000001"])["error_code"] == "precondition_failed"
     catalog.require("record_segments", **record)
     catalog.unmount(mount)
-    for _ in range(2):
-        catalog.maintain()
+    catalog.maintain()
+    catalog.admit_repacks()
+    catalog.maintain()
     catalog.archive([2], is_repack=True)
     catalog.maintain()
     assert catalog.query("SELECT is_scratch, is_full FROM tapes WHERE tape_id = 1") == [(True, True)]

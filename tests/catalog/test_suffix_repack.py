@@ -117,7 +117,7 @@ def test_file_that_is_deleted_before_its_record_is_in_the_suffix(catalog, file_i
 def test_operator_extends_the_repack_to_the_whole_tape(catalog, file_ids):
     delete_file(catalog, "/2")
     start_suffix_repack(catalog)
-    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.repack_tape("L0-000001")
     catalog.maintain()
     rewrite_files(catalog)
     assert get_tape(catalog, 1)["is_scratch"]
@@ -147,7 +147,7 @@ def test_tape_is_not_truncated_if_a_segment_row_is_missing(catalog, file_ids):
 def test_repack_mount_stays_with_its_last_dataset_under_a_backlog(catalog, lead_s, expected_path):
     times_s = {catalog.put(path): time_s for path, time_s in (("/a/1", 0), ("/b/1", 1), ("/a/2", 1 + lead_s))}
     catalog.archive()
-    catalog.require("repack_tapes", names=["L0-000001"])
+    catalog.repack_tape("L0-000001")
     catalog.maintain()
     for file_id, time_s in times_s.items():
         catalog.query("UPDATE archive_jobs SET created_at_s = %s WHERE file_id = %s", time_s, file_id)

@@ -57,13 +57,16 @@ BEGIN
           WHERE has_key(file_id, id) AND is_healthy AND copy_number <= copy_count);
 END $$;
 
--- The copies that a migrating file lacks, for its own class or its final one.
+-- The copies that a migrating file lacks, for its own class or its final one. A further copy may have to stay for
+-- long, so a repack moves it too.
 CREATE FUNCTION list_missing_copies(id bigint) RETURNS int[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(SELECT copy_number
                FROM migrating_files, unnest(copy_pool_ids) WITH ORDINALITY copies (pool_id, copy_number)
-               WHERE has_key(file_id, id) AND pool_id = ANY (pool_ids || final_pool_ids)
-                     AND copy_number <> ALL (current_copy_numbers));
+               WHERE has_key(file_id, id) AND copy_number <> ALL (current_copy_numbers)
+                     AND (pool_id = ANY (pool_ids || final_pool_ids)
+                          OR (SELECT bool_or(is_repacking) FROM tape_copies copy
+                              WHERE copy.file_id = id AND copy.copy_number = copies.copy_number)));
 END $$;
 
 -- P1, P4: has_all_copies is the condition for reporting a file as archived. An eviction needs file_safety too. A rare
@@ -146,7 +149,9 @@ BEGIN
          coalesce(owner.file_count, CASE WHEN copy_pool_ids IS NULL OR is_repacking THEN repack_file_count
                                          WHEN has_copies_of_class(file_id) THEN migration_file_count
                                          ELSE repack_file_count END),
-         (SELECT array_agg(DISTINCT user_name) FROM stage_files WHERE file_id = files.file_id
+         (SELECT array_agg(DISTINCT user_name)
+          FROM (SELECT user_name FROM stage_files WHERE file_id = files.file_id
+                UNION ALL SELECT '' WHERE serves_other_tape) users
           HAVING min(user_name) <> max(user_name))
   FROM files CROSS JOIN LATERAL (
     SELECT tape_id, position, is_repacking
@@ -165,12 +170,15 @@ BEGIN
                   THEN (SELECT oldest_delete_at_s FROM tapes WHERE tape_id = copies.tape_id) END,
              is_current = (is_rerouting AND is_readable_cost(cost)), cost, hashint4(tape_id)
     LIMIT 1) source
+  -- A rewrite then takes the job from blocked users. On a repacking tape the leader lifts their block instead.
+  CROSS JOIN LATERAL (SELECT NOT is_repacking AND (SELECT lacks_copy FROM file_states WHERE file_id = files.file_id)
+                      OFFSET 0) rewrite (serves_other_tape)
   -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
   LEFT JOIN LATERAL (
     SELECT user_name, request.*
     FROM stage_files, LATERAL (SELECT file_count, created_at_s FROM stage_requests
                                WHERE request_id = stage_files.request_id OFFSET 0) request
-    WHERE file_id = files.file_id
+    WHERE file_id = files.file_id AND NOT (serves_other_tape AND user_name = ANY (blocked_users))
     ORDER BY user_name = ANY (blocked_users), file_count, created_at_s DESC LIMIT 1) owner ON true
   WHERE file_id = ANY (file_ids)
   ON CONFLICT (file_id) DO UPDATE
@@ -187,13 +195,16 @@ END $$;
 -- grant_pins. Each step is one statement for all files, and is skipped if no file needs it.
 CREATE FUNCTION reconcile_locked_files(file_ids bigint[],
                                        may_pin boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE ids record;
+DECLARE
+  ids record;
+  deferred_ids bigint[];
 BEGIN
   IF cardinality(file_ids) > 0 IS NOT TRUE THEN RETURN; END IF;
   SELECT array_agg(file_id) FILTER (WHERE is_on_disk AND lacks_copy) to_archive,
          array_agg(file_id) FILTER (WHERE is_on_disk AND is_waiting) to_pin,
          array_agg(file_id) FILTER (WHERE is_on_disk IS NULL AND lacks_copy) to_check_for_loss,
          array_agg(file_id) FILTER (WHERE needs_recall) to_recall,
+         array_agg(file_id) FILTER (WHERE needs_recall AND is_waiting IS NULL) to_rewrite,
          array_agg(file_id) FILTER (WHERE is_migrating) to_switch,
          array_agg(file_id) FILTER (WHERE has_recall_job AND NOT needs_recall) to_dequeue,
          array_agg(file_id) FILTER (WHERE needs_recall AND is_on_disk IS NULL AND NOT has_tape_copy) to_fail,
@@ -206,6 +217,11 @@ BEGIN
   IF ids.to_archive IS NOT NULL THEN PERFORM queue_archive_jobs(ids.to_archive); END IF;
   IF ids.to_pin IS NOT NULL THEN PERFORM serve_waiting_requests(ids.to_pin, may_pin); END IF;
   IF ids.to_check_for_loss IS NOT NULL THEN PERFORM record_lost_files(ids.to_check_for_loss); END IF;
+  IF ids.to_rewrite IS NOT NULL THEN deferred_ids := defer_rewrites(ids.to_rewrite); END IF;
+  IF deferred_ids <> '{}' THEN
+    ids.to_recall := (SELECT array_agg(id) FROM unnest(ids.to_recall) id WHERE id <> ALL (deferred_ids));
+    ids.to_dequeue := ids.to_dequeue || deferred_ids;
+  END IF;
   IF ids.to_recall IS NOT NULL THEN PERFORM queue_recalls(ids.to_recall); END IF;
   IF ids.to_dequeue IS NOT NULL THEN DELETE FROM recall_jobs WHERE file_id = ANY (ids.to_dequeue); END IF;
   IF ids.to_fail IS NOT NULL THEN

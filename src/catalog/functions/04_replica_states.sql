@@ -27,7 +27,9 @@ SELECT *, (SELECT CASE WHEN NOT is_archived THEN 'ingest'
                              WHERE file_id = replica.file_id
                                    AND (is_eviction_requested, replica_id)
                                        < (replica.is_eviction_requested, replica.replica_id)) THEN 'spare'
-                       WHEN is_pinned THEN 'recall' WHEN has_archive_job THEN 'repack_queued' ELSE 'cached' END
+                       WHEN is_pinned THEN 'recall'
+                       WHEN has_archive_job AND has_unstalled_archive_job(file_id) THEN 'repack_queued'
+                       ELSE 'cached' END
            FROM file_safety WHERE has_key(file_id, replica.file_id)) state
 FROM replicas replica;
 

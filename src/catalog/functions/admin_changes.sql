@@ -52,8 +52,8 @@ DECLARE
 BEGIN
   IF check_tape_names(names) IS NOT NULL THEN RETURN check_tape_names(names); END IF;
   PERFORM lock_tapes(tape_ids);
-  PERFORM start_repack(id) FROM unnest(tape_ids) id;
-  RETURN make_item_count((SELECT count(*) FROM tapes WHERE tape_id = ANY (tape_ids) AND is_repacking));
+  PERFORM request_repacks(tape_ids);
+  RETURN make_item_count((SELECT count(*) FROM tapes WHERE tape_id = ANY (tape_ids) AND is_repack_requested));
 END $$;
 
 CREATE FUNCTION set_nodes_draining(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$

@@ -14,8 +14,8 @@ RETURN (tape).is_scratch AND (tape).dead_bytes + (tape).detached_bytes = 0 AND (
 CREATE VIEW tape_states AS
 SELECT tapes.*, CASE WHEN is_retirement_complete THEN 'retired' WHEN is_retired THEN 'retiring'
                      WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL THEN 'lost'
-                     WHEN is_repacking THEN 'repacking' WHEN is_scratch THEN 'scratch' WHEN is_full THEN 'full'
-                     ELSE 'filling' END state
+                     WHEN is_repacking OR is_repack_requested THEN 'repacking' WHEN is_scratch THEN 'scratch'
+                     WHEN is_full THEN 'full' ELSE 'filling' END state
 FROM tapes WHERE NOT is_removed;
 
 -- Unlike greatest(), it keeps null.
@@ -117,7 +117,8 @@ BEGIN
         request->'reclaim_deadline_s',
         'oldest_delete_age_s', get_age(least(unpurged.oldest_at_s, unreclaimed.oldest_at_s)))
       FROM (SELECT count(*) purge_count, min(deleted_at_s) oldest_at_s FROM purge_queue) unpurged,
-           (SELECT count(*) FILTER (WHERE is_repacking) repacking_count, min(oldest_delete_at_s) oldest_at_s
+           (SELECT count(*) FILTER (WHERE is_repacking OR is_repack_requested) repacking_count,
+                   min(oldest_delete_at_s) oldest_at_s
             FROM tapes) unreclaimed),
     'drives', (
       SELECT jsonb_build_object('total_count', count(*), 'usable_count', count(*) FILTER (WHERE state = 'up'),

@@ -82,9 +82,10 @@ BEGIN
            sum(estimate_tape_bytes(size, 1)) OVER (PARTITION BY pool_id ORDER BY size, id) total_bytes
     FROM unnest(marks), unnest(added_pool_ids) pool_id
   ), spaces AS MATERIALIZED (
-    SELECT pool_id, get_uncommitted_bytes(pool_id) free_bytes FROM copies GROUP BY pool_id
+    SELECT pool_id, get_uncommitted_bytes(pool_id) free_bytes, get_max_free_bytes(pool_id) max_free_bytes
+    FROM copies GROUP BY pool_id
   ), refused AS (
-    SELECT * FROM copies JOIN spaces USING (pool_id) WHERE total_bytes > free_bytes
+    SELECT * FROM copies JOIN spaces USING (pool_id) WHERE total_bytes > free_bytes OR byte_count > max_free_bytes
   ), waiting AS (
     UPDATE class_migrations migration SET full_pool_id = pool_id, needed_bytes = least(needed_bytes, byte_count)
     FROM (SELECT DISTINCT ON (migration_id) * FROM refused ORDER BY migration_id, byte_count) smallest
@@ -244,7 +245,8 @@ BEGIN
         AND migration_id NOT IN (SELECT key FROM class_totals WHERE kind = 'migration' AND file_count > 0);
   WITH resumed AS (
     UPDATE class_migrations SET full_pool_id = NULL, needed_bytes = NULL
-    WHERE outcome IS NULL AND full_pool_id IS NOT NULL AND get_uncommitted_bytes(full_pool_id) >= needed_bytes
+    WHERE outcome IS NULL AND full_pool_id IS NOT NULL
+          AND least(get_uncommitted_bytes(full_pool_id), get_max_free_bytes(full_pool_id)) >= needed_bytes
     RETURNING directory_id)
   INSERT INTO class_scans (entry_id) TABLE resumed;
 END $$;

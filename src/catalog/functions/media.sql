@@ -22,10 +22,31 @@ BEGIN
     SELECT sum(CASE WHEN is_excluded THEN -estimate_tape_bytes(live_bytes, live_file_count)
                     WHEN state IN ('scratch', 'filling') THEN usable_fraction * (capacity_bytes - end_position)
                     ELSE 0 END)
-           - CASE WHEN count(*) FILTER (WHERE NOT is_excluded) < 2 THEN 0
+           - CASE WHEN count(*) FILTER (WHERE NOT is_excluded) < 2 AND bool_and(is_excluded OR live_bytes = 0) THEN 0
                   ELSE (1 + count(*) / tapes_per_spare) * usable_fraction * max(capacity_bytes) END
     FROM (SELECT *, tape_id IN (SELECT unnest(excluded_ids)) is_excluded FROM tape_states
           WHERE pool_id = pool AND NOT is_retired) tape), 0) - get_committed_bytes(pool);
+END $$;
+
+-- The most free bytes of one tape, which bounds the size of a file. excluded_ids count as retired.
+CREATE FUNCTION get_max_free_bytes(pool int, excluded_ids int[] DEFAULT '{}') RETURNS bigint
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT coalesce(max(capacity_bytes - end_position), 0) FROM tape_states
+          WHERE pool_id = pool AND state IN ('scratch', 'filling') AND tape_id NOT IN (SELECT unnest(excluded_ids)));
+END $$;
+
+-- Returns the error if a file of the tapes, which are in `pool`, fits on none of its other tapes.
+CREATE FUNCTION check_file_sizes(pool int, tape_ids int[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE free_bytes bigint := get_max_free_bytes(pool, tape_ids);
+BEGIN
+  RETURN (SELECT make_error('precondition_failed', format(
+                   'no other tape of its pool has space for the largest file of tape %s (%s bytes); '
+                   'run `fta tape add` first', name, size))
+          FROM tapes, LATERAL (SELECT max((SELECT size FROM files WHERE file_id = segments.file_id)) size
+                               FROM segments WHERE tape_id = tapes.tape_id) largest
+          WHERE tape_id = ANY (tape_ids) AND estimate_tape_bytes(max_file_bytes, 1) > free_bytes
+                AND estimate_tape_bytes(size, 1) > free_bytes LIMIT 1);
 END $$;
 
 CREATE FUNCTION retire_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -41,22 +62,27 @@ BEGIN
              'pool %s would lack %s bytes for the files to move and a spare tape; run `fta tape add` first',
              (SELECT name FROM pools WHERE pool_id = tapes.pool_id), -get_uncommitted_bytes(pool_id, tape_ids)))
     FROM tapes WHERE tape_id = ANY (tape_ids) GROUP BY pool_id
-    HAVING sum(live_bytes) + get_committed_bytes(pool_id) > 0 AND get_uncommitted_bytes(min(pool_id), tape_ids) < 0
-    LIMIT 1));
+    HAVING get_uncommitted_bytes(min(pool_id), tape_ids) < 0
+           AND (sum(live_bytes) + get_committed_bytes(pool_id) > 0
+                OR (NOT bool_and(is_disabled)
+                    AND EXISTS (SELECT FROM tapes other WHERE other.pool_id = tapes.pool_id AND other.live_bytes > 0)))
+    LIMIT 1), (
+    SELECT error FROM (SELECT check_file_sizes(pool_id, array_agg(tape_id)) error FROM tapes
+                       WHERE tape_id = ANY (tape_ids) GROUP BY pool_id) checked WHERE error IS NOT NULL LIMIT 1));
   IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   UPDATE tapes SET is_retired = true, is_full = true WHERE has_any_key(tape_id, tape_ids);
   PERFORM advance_retired_tapes(tape_ids);
   RETURN make_item_count((SELECT count(*) FROM tapes WHERE name = ANY (names)));
 END $$;
 
--- Repacks the retired ones among the tapes. One that was scratch with a write mount, or disputed, starts only later.
+-- Requests the repack of the retired ones among the tapes. One that was scratch with a write mount needs it only later.
 -- Writes off the dead bytes of an empty one that is disabled, because no drive can erase it.
 -- Completes the retirement of an erased one.
 CREATE FUNCTION advance_retired_tapes(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   tape_ids := ARRAY(SELECT tape_id FROM tapes
-                    WHERE tape_id = ANY (tape_ids) AND is_retired AND NOT is_repacking FOR UPDATE SKIP LOCKED);
-  PERFORM start_repack(id) FROM unnest(tape_ids) id;
+                    WHERE tape_id = ANY (tape_ids) AND is_retired AND NOT is_repack_requested FOR UPDATE SKIP LOCKED);
+  PERFORM request_repacks(tape_ids);
   UPDATE tapes SET dead_bytes = 0, oldest_delete_at_s = NULL, tail_since_s = NULL,
                    unerased_delete_at_s = least(unerased_delete_at_s, oldest_delete_at_s)
   WHERE has_any_key(tape_id, tape_ids) AND is_scratch AND is_disabled;

@@ -101,8 +101,8 @@ DECLARE
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   file_ids := ARRAY(SELECT file_id FROM recall_jobs
-                    WHERE user_name = ANY (blocked_users) AND shared_users IS NOT NULL
-                          AND NOT shared_users <@ blocked_users
+                    WHERE user_name = ANY (blocked_users || ''::text) AND shared_users IS NOT NULL
+                          AND NOT shared_users <@ (blocked_users || user_name)
                     LIMIT (request->>'limit')::int);
   PERFORM reconcile_files(file_ids);
   RETURN make_item_count(cardinality(file_ids));

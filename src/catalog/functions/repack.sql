@@ -1,12 +1,31 @@
 -- Empties tapes and makes them scratch, and returns lost ones to use. See maintenance_operations.h.
 
 -- With keeps_prefix, the files before the first dead byte stay. Without it, a repack of a suffix extends to the tape.
+-- Precondition: the leader has admitted the repack.
 CREATE FUNCTION start_repack(id int, keeps_prefix boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE tapes SET is_repacking = true, prefix_delete_at_s = NULL,
+  keeps_prefix := keeps_prefix AND NOT (SELECT is_repack_requested FROM tapes WHERE has_key(tape_id, id));
+  UPDATE tapes SET is_repacking = true, is_repack_suspended = false, prefix_delete_at_s = NULL,
                    repack_position = coalesce(CASE WHEN keeps_prefix THEN first_dead_position END, 0)
   WHERE has_key(tape_id, id) AND (NOT is_repacking OR (repack_position > 0 AND NOT keeps_prefix))
         AND NOT is_scratch AND NOT is_tape_disputed(id);
+  IF FOUND THEN PERFORM start_sweep(id); END IF;
+END $$;
+
+-- Precondition: the tapes are locked. Queues their repacks for the leader's admission. A running repack of a suffix
+-- extends at once, because it was admitted with the space for the whole tape.
+CREATE FUNCTION request_repacks(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tapes SET is_repack_requested = true WHERE has_any_key(tape_id, tape_ids) AND NOT is_scratch;
+  PERFORM start_repack(tape_id) FROM tapes WHERE has_any_key(tape_id, tape_ids) AND is_repacking;
+END $$;
+
+-- Precondition: the tape is locked. Returns a running repack to the leader's admission. The sweep drops its jobs.
+CREATE FUNCTION suspend_repack(id int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tapes SET is_repacking = false, is_repack_suspended = true, is_repack_requested = repack_position = 0,
+                   repack_position = 0, prefix_delete_at_s = NULL
+  WHERE has_key(tape_id, id) AND is_repacking AND intact_length IS NULL AND live_file_count > 0;
   IF FOUND THEN PERFORM start_sweep(id); END IF;
 END $$;
 
@@ -61,27 +80,48 @@ DECLARE
   tape tapes;
   is_emptying boolean;
   page record;
+  item_count int;
+  swept_lost_bytes bigint;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
+  item_count := sweep_stalled_pools(row_limit);
+  IF item_count > 0 THEN RETURN make_item_count(item_count); END IF;
   SELECT * INTO sweep FROM repack_cursors WHERE resume_at_uptime_s <= service_time_s
   ORDER BY sweep_count, start_position LIMIT 1;
   IF NOT FOUND THEN RETURN make_item_count(0); END IF;
   SELECT * INTO tape FROM tapes WHERE has_key(tape_id, sweep.tape_id);
   is_emptying := tape.is_repacking AND NOT is_tape_disputed(tape.tape_id);
-  SELECT count(*) row_count, array_agg(file_id) file_ids, max(position) last_position INTO page
+  SELECT count(*) row_count, array_agg(file_id) file_ids, max(position) last_position,
+         array_agg(file_id) FILTER (WHERE position >= tape.repack_position) suffix_file_ids INTO page
   FROM (SELECT * FROM segments WHERE tape_id = sweep.tape_id AND position >= sweep.start_position
                                      AND ((is_emptying AND position >= tape.repack_position) OR is_damaged
-                                          OR position + length > tape.intact_length)
+                                          OR position + length > tape.intact_length OR tape.is_repack_suspended)
         ORDER BY position LIMIT row_limit) listed;
+  IF tape.is_repack_suspended THEN
+    PERFORM lock_files(page.file_ids);
+    DELETE FROM archive_jobs job
+    WHERE file_id = ANY (page.file_ids) AND bypass_index(mount_id) IS NULL
+          AND (SELECT tape_id = tape.tape_id AND is_healthy AND NOT is_repacking FROM tape_copies
+               WHERE file_id = job.file_id AND copy_number = job.copy_number);
+  END IF;
   PERFORM reconcile_files(page.file_ids);
   PERFORM detach_lost_segments((SELECT tapes FROM tapes WHERE tape_id = sweep.tape_id), page.file_ids);
+  SELECT coalesce(sum((SELECT size FROM files WHERE file_id = lost_files.file_id)), 0)
+         + CASE sweep.start_position WHEN 0 THEN 0 ELSE sweep.lost_bytes END
+  INTO swept_lost_bytes FROM lost_files WHERE file_id = ANY (page.suffix_file_ids);
+  IF page.row_count < row_limit THEN
+    UPDATE tapes SET lost_bytes = swept_lost_bytes
+    WHERE has_key(tape_id, tape.tape_id) AND generation = tape.generation AND lost_bytes <> swept_lost_bytes;
+  END IF;
   -- The cursor is locked last, like everywhere else. If it was restarted meanwhile, it stays as it is.
   PERFORM FROM repack_cursors WHERE tape_id = sweep.tape_id AND repack_cursors = sweep FOR UPDATE;
   IF NOT FOUND THEN
     RETURN make_item_count(1);
   ELSIF page.row_count = row_limit THEN
-    UPDATE repack_cursors SET start_position = page.last_position + 1 WHERE tape_id = sweep.tape_id;
-  ELSIF (SELECT is_repacking OR intact_length IS NOT NULL FROM tapes WHERE tape_id = sweep.tape_id)
+    UPDATE repack_cursors SET start_position = page.last_position + 1, lost_bytes = swept_lost_bytes
+    WHERE tape_id = sweep.tape_id;
+  ELSIF (SELECT is_repacking OR is_repack_suspended OR intact_length IS NOT NULL FROM tapes
+         WHERE tape_id = sweep.tape_id)
         OR EXISTS (SELECT FROM segments WHERE tape_id = sweep.tape_id AND is_damaged) THEN
     UPDATE repack_cursors SET start_position = 0, sweep_count = sweep_count + 1,
                               resume_at_uptime_s = service_time_s + 10 * 2 ^ least(sweep_count, 8)
@@ -99,9 +139,9 @@ BEGIN
           FROM segments WHERE tape_id = id);
 END $$;
 
--- Precondition: the tape is locked and has no mount. If no segment remains after its truncation limit, moves its end of
--- data back to its last live segment, and lets it take writes again. What follows is then a tail. The new generation
--- fences reports and old disks of the longer tape.
+-- Precondition: the tape is locked and has at most a read mount. If no segment remains after its truncation limit,
+-- moves its end of data back to its last live segment, and lets it take writes again. What follows is then a tail. The
+-- new generation fences reports and old disks of the longer tape.
 CREATE FUNCTION truncate_tape(tape tapes) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   last_segment segments := get_last_segment(tape.tape_id);
@@ -163,12 +203,17 @@ BEGIN
                                    WHEN get_truncation_limit(tapes) > 0 AND NOT is_disabled
                                    THEN (get_last_segment(tape_id)).position < get_truncation_limit(tapes) END
                     FOR UPDATE SKIP LOCKED);
-  tape_ids := ARRAY(SELECT id FROM unnest(tape_ids) id
-                    WHERE (SELECT true FROM mounts WHERE tape_id = id) IS NULL AND NOT is_tape_disputed(id));
+  -- Recalls of a prefix can keep a tape mounted for ever. They continue, because a truncation moves no data. The
+  -- mount of a lost tape may still report a shorter prefix, which a new generation would fence.
+  tape_ids := ARRAY(SELECT tape_id FROM tapes
+                    WHERE has_any_key(tape_id, tape_ids) AND NOT is_tape_disputed(tape_id)
+                          AND (SELECT kind = 'read' AND live_file_count > 0 AND intact_length IS NULL FROM mounts
+                               WHERE tape_id = tapes.tape_id) IS NOT FALSE);
   -- The dead bytes and their age stay until the relabel is recorded.
   UPDATE tapes SET generation = generation + 1, past_end_positions = past_end_positions || end_position,
                    truncated_lengths = '{}', end_position = 0, last_file_id = NULL, is_scratch = true,
-                   is_full = is_retired,
+                   is_full = is_retired, is_repack_requested = false, is_repack_suspended = false, lost_bytes = 0,
+                   max_file_bytes = 0,
                    is_repacking = false, intact_length = NULL, has_salvageable_data = false, verify_position = 0,
                    first_dead_position = NULL, repack_position = 0, prefix_delete_at_s = NULL
   WHERE has_any_key(tape_id, tape_ids) AND live_file_count = 0 AND agrees_with_segments(tapes);

@@ -90,7 +90,7 @@ BEGIN
       FROM unnest(summaries)) queue),
     'tapes', ARRAY(SELECT described_tapes FROM described_tapes WHERE tape_id = ANY (tape_ids)),
     'over_budget_users', state.over_budget_users,
-    'pools', ARRAY(SELECT pools FROM pools),
+    'pools', ARRAY(SELECT pool FROM (SELECT *, pool_id = ANY (list_stalled_pools()) is_stalled FROM pools) pool),
     'omits_unchanged_drives', NOT has_all_drives,
     'drives', ARRAY(SELECT drive FROM (
       SELECT drive_id, library_id, sequence_number, activity, head_position,
@@ -151,6 +151,7 @@ DECLARE
   repack_ids int[] := select_ids(request, '$.repack_tape_ids[*]');
   borrowing_ids int[] := select_ids(request, '$.borrowing_tape_ids[*]');
   suffix_ids int[] := select_ids(request, '$.suffix_repack_tape_ids[*]');
+  suspended_ids int[] := select_ids(request, '$.suspended_tape_ids[*]');
   expedited_ids int[] := select_ids(request, '$.expedited_tape_ids[*]');
   unblocked_ids int[] := select_ids(request, '$.unblocked_tape_ids[*]');
   small_count bigint := coalesce((request->>'small_request_file_count')::bigint, 0);
@@ -180,6 +181,9 @@ BEGIN
   WHERE mount_id = ANY (ARRAY(SELECT mount_id FROM mounts WHERE mount_id = ANY (stopped_ids) FOR UPDATE SKIP LOCKED));
   PERFORM start_repack(id, id = ANY (suffix_ids))
   FROM unnest(ARRAY(SELECT tape_id FROM tapes WHERE tape_id = ANY (repack_ids) FOR UPDATE SKIP LOCKED)) id;
+  PERFORM suspend_repack(id)
+  FROM unnest(ARRAY(SELECT tape_id FROM tapes WHERE tape_id = ANY (suspended_ids) FOR UPDATE SKIP LOCKED)) id;
+  PERFORM set_stalled_pools(select_ids(request, '$.stalled_pool_ids[*]')::int[]);
   PERFORM create_mount(decision) FROM jsonb_array_elements(request->'mounts') decision;
   RETURN '{}';
 END $$;

@@ -1,0 +1,17 @@
+# X81: a full buffer or one user's pins stop the repack of large files
+
+**Found by.** An independent black-box test of the tape tier, run by a model.
+
+**How it showed.** Files of 20% of a buffer node were never repacked once writes had filled the buffer, or one user had
+pinned its share.
+
+**Cause.** Repack's floor is 3% of a node. Only a file above 33% could take free bytes beyond the shared space, and ingest
+left only 10%.
+
+**Fix.** The leader announces the largest file on tape. Each node keeps that many bytes free as headroom, and repack may
+take them from an unused floor. Under the guarantee, up to 35% of it also overrides the other floors. Cost: with files above
+3% of a node, ingest can hold less than 90%, and at least its floor of 60%. Still open: a file above 40% does not fit beside
+that floor. Taking the floor at all times would let one large file stop all writes. Such a repack, and one whose buffer was
+full before the upgrade, waits until the buffer drains, which can need `fta tape add`; the alarm says so.
+
+**Test.** `tests/system/test_reclaim_progress.py` and `src/buffer/space_ledger_test.cc`.

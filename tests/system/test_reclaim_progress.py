@@ -1,0 +1,112 @@
+"""Reclaim continues, whatever an operator has requested and whatever other work is stuck (P3, D4, D5)."""
+
+import random
+import re
+
+import pytest
+
+import known_bugs
+from harness import wait_until
+from test_reclaim_deadline import check_reclaim, write_archived_files
+from test_tape_recovery import flip_bit, get_copies, get_tape_column, set_library_up
+
+ONE_POOL = {"tape_copies": 1, "libraries": 1, "tape_servers": 1, "drives": 1, "catalog_members": 1}
+TIMEOUT_S = 40
+
+
+def list_used_tapes(cluster):
+    return [name for name, in cluster.query_catalog("SELECT name FROM tapes WHERE live_file_count > 0")]
+
+
+def check_repacks_finish(cluster, names, contents):
+    wait_until(lambda: not cluster.query_catalog("SELECT 1 FROM tapes WHERE name = ANY (%s) AND generation = 1", names),
+               TIMEOUT_S, "the repacks")
+    wait_until(lambda: cluster.run_fta_json("status", check=False)["reclaim"]["repacking_tape_count"] == 0)
+    cluster.evict(list(contents))
+    assert cluster.recall(list(contents)) == contents
+
+
+@pytest.mark.settings(**ONE_POOL, tapes=4, tape_capacity_bytes=450_000)
+def test_repack_of_several_tapes_needs_one_spare_tape(cluster):
+    # Each tape has one file of each dataset, and rewrites are grouped by dataset.
+    contents = {f"/{dataset}/{tape}": random.randbytes(100_000) for tape in range(3) for dataset in range(4)}
+    for path, content in contents.items():
+        cluster.write_file(path, content)
+        cluster.wait_until_archived([path])
+    names = list_used_tapes(cluster)
+    assert len(names) == 3
+    cluster.run_fta("tape", "repack", *names)
+    check_repacks_finish(cluster, names, contents)
+
+
+@pytest.mark.settings(**ONE_POOL, tapes=4, tape_capacity_bytes=450_000)
+def test_alarm_names_the_command_that_frees_a_deadlocked_pool(cluster):
+    contents = write_archived_files(cluster, "/data", [100_000] * 12)
+    names = list_used_tapes(cluster)
+    # What unlimited repacks have left: every tape is repacking, and none takes writes.
+    cluster.query_catalog("UPDATE tapes SET is_disabled = true WHERE is_scratch")
+    cluster.query_catalog("SELECT start_repack(tape_id) FROM tapes")
+    command = wait_until(lambda: re.search("run `fta (.*?)`", cluster.run_fta("status", check=False).stdout),
+                         TIMEOUT_S, "an alarm with a command")
+    cluster.run_fta(*command[1].split())
+    check_repacks_finish(cluster, names, contents)
+
+
+@pytest.mark.settings(buffer_capacity_bytes="1MB", reclaim_deadline_s=10, catalog_members=1)
+def test_migration_toward_a_library_that_is_down_does_not_stop_reclaim(cluster):
+    for index in range(2):
+        cluster.run_fta("class", "define", f"class-{index}", f"pool-{index}")
+    cluster.run_fta("class", "set", "/", "class-0")
+    migrated = write_archived_files(cluster, "/migrated", [300_000] * 5)
+    contents = write_archived_files(cluster, "/data", [300_000] * 2)
+    set_library_up(cluster, 1, False)
+    cluster.run_fta("class", "migrate", "/migrated", "class-1", "--no-wait")
+    wait_until(lambda: cluster.run_fta_json("status", check=False)["classes"]["migrating_files"] == 5)
+    wait_until(lambda: len(cluster.query_catalog("TABLE recall_jobs")) <= 2)  # The repack space holds three files.
+    check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
+
+    set_library_up(cluster, 1, True)
+    cluster.run_fta("class", "migrate", "/migrated", "class-1", "--timeout", f"{TIMEOUT_S}s")
+    assert {get_copies(cluster, path)[0].tape.rsplit("-", 1)[0] for path in migrated} == {"library-1"}
+
+
+@pytest.mark.settings(**ONE_POOL, tapes=2, tape_capacity_bytes=410_000, buffer_capacity_bytes="1MB",
+                      buffer_nodes=2, reclaim_deadline_s=10)
+def test_full_buffer_leaves_space_to_repack_large_files(cluster):
+    contents = write_archived_files(cluster, "/data", [200_000] * 2)
+    wait_until(lambda: cluster.list_alarm_sources("no scratch tape"))
+    cluster.fill_buffer(bytes(50_000))
+    cluster.run_fta("drive", "up", "--all")
+    check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
+
+
+@known_bugs.expect_failure("X81: a buffer full of unarchived files has no space to repack a file above 40% of a node")
+@pytest.mark.settings(**ONE_POOL, tapes=2, tape_capacity_bytes=1_010_000, buffer_capacity_bytes="1MB",
+                      buffer_nodes=2, reclaim_deadline_s=10)
+def test_full_buffer_leaves_space_to_repack_files_of_half_a_node(cluster):
+    contents = write_archived_files(cluster, "/data", [500_000] * 2)
+    cluster.fill_buffer(bytes(50_000))
+    cluster.run_fta("drive", "up", "--all")
+    with known_bugs.check_promise():
+        check_reclaim(cluster, contents, ["/data/0"], 10)
+
+
+@known_bugs.expect_failure("X12: a pool with no space for any repack waits for `fta tape add`")
+@pytest.mark.settings(**ONE_POOL, tapes=1, tape_capacity_bytes=450_000, reclaim_deadline_s=10)
+def test_pool_with_only_unused_tape_ends_is_reclaimed(cluster):
+    contents = write_archived_files(cluster, "/data", [100_000] * 4)
+    with known_bugs.check_promise():
+        check_reclaim(cluster, contents, ["/data/0"], 10)
+
+
+@known_bugs.expect_failure("X12: in a full pool, sole copies behind an unreadable label wait for `fta tape add`")
+@pytest.mark.settings(**ONE_POOL, tapes=1, tape_capacity_bytes="2MB", buffer_capacity_bytes="1MB",
+                      reclaim_deadline_s=10)
+def test_full_pool_reclaims_a_tape_with_sole_copies_and_an_unreadable_label(cluster):
+    contents = write_archived_files(cluster, "/data", [300_000] * 6)
+    (tape,) = list_used_tapes(cluster)
+    flip_bit(cluster, tape, 20)
+    cluster.query_catalog("UPDATE tapes SET verified_at_s = 0")
+    wait_until(lambda: get_tape_column(cluster, tape, "has_salvageable_data"), description="the report of the label")
+    with known_bugs.check_promise():
+        check_reclaim(cluster, contents, ["/data/5"], 10)
