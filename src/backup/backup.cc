@@ -35,10 +35,16 @@ constexpr double kTrashIntervalS = 1;
 constexpr size_t kKeptBaseCount = 2;
 constexpr double kMaxBaseAgeIntervalCount = 2;  // Of backup_interval_s: one to wait, and one to take the next.
 
+// A copy of the directory can lose the modification times. pg_verifybackup would reject a file inside `base`.
+fs::path get_completion_path(const fs::path& base) {
+  return base.parent_path() / ("completed-" + base.filename().string());
+}
+
 // Returns the Unix time at which `base` was completed.
 double get_completion_time_s(const fs::path& base) {
-  return Seconds(fs::file_time_type::clock::to_sys(fs::last_write_time(base / "backup_manifest")).time_since_epoch())
-      .count();
+  const auto modified_at = fs::file_time_type::clock::to_sys(fs::last_write_time(base / "backup_manifest"));
+  return std::min(Seconds(modified_at.time_since_epoch()).count(),
+                  read_file(get_completion_path(base)).and_then(parse_json<double>).value_or(INFINITY));
 }
 
 // Returns once the child `pid`, if not 0, has exited, and sets it to 0.
@@ -226,6 +232,7 @@ class BackupNode {
   }
 
   Status remove_oldest_base(const PathList& bases) const {
+    FTA_TRY(remove_file(get_completion_path(bases[0])));
     FTA_TRY(move_to_trash(bases[0], node_.data_directory));
     const int64_t first_index = FTA_TRY(read_base_range(bases[1])).start_lsn / kSegmentBytes;
     for (const SegmentFile& file : list_segment_files(chain_ / "wal")) {
@@ -256,6 +263,7 @@ class BackupNode {
     if (FTA_TRY(session_->read_positions()).own_lsn < *attempt_.publication_lsn) return {};
     const fs::path base = get_next_entry(chain_, "base-", list_bases(chain_));
     FTA_TRY(move_to_trash(base, node_.data_directory));
+    FTA_TRY(replace_file(get_completion_path(base), format_json(get_completion_time_s(chain_ / kUnpublishedBase))));
     FTA_TRY(rename_file(chain_ / kUnpublishedBase, base));
     attempt_ = {};
     base_failure_count_ = 0;

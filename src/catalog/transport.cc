@@ -30,6 +30,7 @@ Transport::~Transport() { loop_.stop(); }
 
 Result<std::string> Transport::execute_with_retries(const MessageHeader& header, const std::string& request,
                                                     double deadline_s, const std::stop_token& stop) {
+  std::string first_problem;  // The last attempt often ends only because of deadline_s.
   for (double delay_s = 0;;) {
     Result<std::string> response = attempt_call(header, request, delay_s, deadline_s, stop);
     if (response && header.lane != Lane::control && FTA_INJECT_ERROR(("catalog.lose_reply." + header.name).c_str())) {
@@ -45,8 +46,10 @@ Result<std::string> Transport::execute_with_retries(const MessageHeader& header,
       if (is_repeat && error.code != ErrorCode::corrupt) error.code = ErrorCode::unavailable;
       return response;
     }
+    if (!is_repeat) first_problem = error.message;
     delay_s = std::clamp(2 * delay_s, kMinRetryDelayS, kMaxRetryDelayS);
     if (is_shut_down_ || get_monotonic_s() + delay_s >= deadline_s) {
+      if (first_problem != error.message) error.message = fmt::format("{}; then {}", first_problem, error.message);
       return make_error(ErrorCode::unavailable, "the catalog is unavailable: {}", error.message);
     }
     if (!is_repeat && header.lane != Lane::control) {

@@ -8,6 +8,7 @@
 namespace fta::catalog_server {
 namespace {
 
+constexpr double kBackupTimeoutFraction = 0.8;  // Of catalog_wait_s, so that the caller still receives the cause.
 using catalog::Durability;
 
 // How long after a replicated commit Durability::unreplicated skips the wait. The leader's uptime, which expires pins
@@ -41,7 +42,7 @@ Dispatcher::Dispatcher(const ClusterConfig& config, const NodeConfig& member, st
                        CommitObserver observe_commit)
     : pool_(pool),
       observe_commit_(std::move(observe_commit)),
-      backup_timeout_s_(config.settings.catalog_wait_s),
+      backup_timeout_s_(kBackupTimeoutFraction * config.settings.catalog_wait_s),
       backup_waiter_(config, member, std::move(term_id)),
       queue_(static_cast<int>(std::thread::hardware_concurrency())),
       timer_thread_([this] { run_timers(); }),

@@ -49,10 +49,18 @@ Status apply_overrides(Settings& settings, const UpOptions& options) {
   return {};
 }
 
+bool has_existing_catalog(const HostPlan& plan) {
+  if (read_cluster_config(plan.directory)) return true;
+  const auto secrets = auth::read_secrets(plan.config.secrets_directory);
+  return secrets && std::ranges::any_of(catalog_member::Members(plan.config, *secrets).get_states(),
+                                        [](const auto& entry) { return entry.second.term > 0; });
+}
+
 Result<HostPlan> plan_inventory_host(const UpOptions& options) {
   const auto override_settings = [&](Settings& settings) { return apply_overrides(settings, options); };
   HostPlan plan = FTA_TRY(read_inventory(options.inventory_file, options.host_name, override_settings));
-  FTA_TRY(complete_topology(plan.config));
+  FTA_TRY(complete_topology(plan.config, /*is_new_cluster=*/false));
+  if (const Status status = complete_topology(plan.config); !status && !has_existing_catalog(plan)) FTA_TRY(status);
   // The default storage class is created with the catalog, so another value would be ignored.
   const auto previous = read_cluster_config(plan.directory);
   if (previous && previous->settings.tape_copies != plan.config.settings.tape_copies) {

@@ -18,13 +18,13 @@ Status check_range(std::string_view key, int value, int minimum, int maximum, st
                     value < minimum ? "least" : "most", value < minimum ? minimum : maximum, reason);
 }
 
-Status check_counts(const Settings& settings) {
+Status check_counts(const Settings& settings, bool is_new_cluster = true) {
   constexpr int kUnlimited = std::numeric_limits<int>::max();
   FTA_TRY(check_range("catalog_members", settings.catalog_members, 1, 5, "one primary and up to four standbys"));
   FTA_TRY(check_range("backup_nodes", settings.backup_nodes, 0, 3, "each streams the whole WAL"));
   FTA_TRY(check_range("buffer_nodes", settings.buffer_nodes, 2, kUnlimited, "each write needs two replicas"));
   FTA_TRY(check_range("schedulers", settings.schedulers, 1, kUnlimited, "a scheduler assigns the mounts"));
-  FTA_TRY(check_range("libraries", settings.libraries, settings.tape_copies, kUnlimited,
+  FTA_TRY(check_range("libraries", settings.libraries, is_new_cluster ? settings.tape_copies : 1, kUnlimited,
                       "each of the tape_copies needs its own library"));
   FTA_TRY(check_range("drives", settings.drives, settings.libraries, kUnlimited, "each of the libraries needs one"));
   FTA_TRY(check_range("tapes", settings.tapes, settings.libraries, kUnlimited, "each of the libraries needs one"));
@@ -154,7 +154,7 @@ Result<ClusterConfig> make_local_topology(const std::filesystem::path& directory
   return config;
 }
 
-Status complete_topology(ClusterConfig& config) {
+Status complete_topology(ClusterConfig& config, bool is_new_cluster) {
   Settings& settings = config.settings;
   const auto count_nodes = [&](Role role) { return static_cast<int>(select_nodes(config.nodes, role).size()); };
   settings.catalog_members = count_nodes(Role::catalog);
@@ -167,11 +167,11 @@ Status complete_topology(ClusterConfig& config) {
   for (const NodeConfig& node : config.nodes) settings.drives += node.drive_count;
   for (const LibraryConfig& library : config.libraries) settings.tapes += library.tape_count;
   FTA_TRY(validate_settings(settings));
-  FTA_TRY(check_counts(settings));
+  FTA_TRY(check_counts(settings, is_new_cluster));
   FTA_TRY(check_nodes(config));
   FTA_TRY(check_slot_names(config));
   FTA_TRY(assign_pools(config));
-  return check_default_pools(config);
+  return is_new_cluster ? check_default_pools(config) : Status();
 }
 
 Status check_settings_change(const Settings& previous, const Settings& next) {

@@ -12,7 +12,8 @@ int count_ports(const ClusterConfig& config);
 Result<ClusterConfig> make_local_topology(const std::filesystem::path& directory, Settings settings);
 
 // Sets config.settings' counts from its nodes and libraries, assigns the pools, and checks that the promises can hold.
-Status complete_topology(ClusterConfig& config);
+// Only a new cluster needs the pools of the default storage class, which an operator can remove later.
+Status complete_topology(ClusterConfig& config, bool is_new_cluster = true);
 
 // Fails if a cluster that was created with `previous` cannot restart with `next`.
 Status check_settings_change(const Settings& previous, const Settings& next);

@@ -67,3 +67,24 @@ def test_status_and_metrics_have_the_age_of_each_backup_even_if_its_node_is_down
     assert 0 < float(ages["backup-0"]) < 600 and age_s < float(ages["backup-1"]) < 7800
     assert 'fta_cluster_backup_max_age_seconds{node="backup-1"} 172800' in metrics
     assert re.search(r"Backup +backup-1: last base backup (2.* h|120 min).* ago", cluster.run_fta("status").stdout)
+
+
+@pytest.mark.settings(catalog_members=1, backup_nodes=1)
+def test_age_continues_after_a_copy_without_modification_times(cluster):
+    wait_until(lambda: (get_ages(cluster).get("backup-0") or 0) > 2)
+    completed_before_s = time.time() - 2
+    cluster.kill("backup-0")
+    for path in cluster.get_data_directory("backup-0").glob("chain-*/**/*"):
+        os.utime(path)
+    [[incarnation]] = cluster.query_catalog("SELECT incarnation FROM nodes WHERE role = 'backup'")
+    cluster.start("backup-0")
+    [[completed_at_s]] = wait_until(lambda: cluster.query_catalog(
+        "SELECT report#>'{backup,completed_at_s}' FROM node_reports "
+        "WHERE incarnation > %s AND report#>>'{backup,completed_at_s}' IS NOT NULL", incarnation))
+    assert completed_at_s < completed_before_s
+
+
+@pytest.mark.settings(catalog_members=1, backup_nodes=1, catalog_wait_s=5)
+def test_error_names_the_backup_while_no_backup_node_runs(cluster):
+    cluster.up("--wait").kill("backup-0")
+    wait_until(lambda: "no backup node has received" in cluster.get("/metrics/cluster").text, 20)

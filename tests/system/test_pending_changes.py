@@ -45,3 +45,10 @@ def test_renamed_node_stays_known_until_it_is_stopped(inventory):
         assert "the removal of host0-scheduler" in result.stderr and "the addition of renamed" in result.stderr
     inventory.start_host(0)
     assert host.get_node_names("scheduler") == ["renamed"]
+
+
+def test_only_a_new_cluster_needs_the_default_pools(inventory):
+    inventory.entries[1] = FULL_HOST.replace("{tapes", '{name = "new-library", pool = "new", tapes')
+    inventory.write_file()
+    assert "no library with a tape server is in pool-1" in inventory.start_host(1, check=False).stderr
+    inventory.start_host(0)
