@@ -87,7 +87,7 @@ def test_running_node_halts_an_empty_catalog(cluster, name):
 @pytest.mark.settings(backup_nodes=1)
 def test_older_backup_halts_until_it_is_accepted(cluster, tmp_path):
     content = os.urandom(50_000)
-    cluster.write_file("/before", b"before")
+    cluster.up("--wait").write_file("/before", b"before")  # Plain `up` can return before the first base backup.
     cluster.evict(["/before"])
     cluster.down()
     shutil.copytree(cluster.get_data_directory("backup-0"), tmp_path / "older")
