@@ -16,6 +16,7 @@
 
 #include "page_guard/loader.h"
 #include "page_guard/page_table.h"
+#include "page_guard/replayed_wal.h"
 
 // Declares `next_NAME`, the definition that this library hides.
 #define FTA_DECLARE_NEXT(name) \
@@ -183,6 +184,9 @@ DIR* opendir(const char* directory) {
 
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   FTA_DECLARE_NEXT(pwrite);
+  if (const auto merged = merge_replayed_wal(descriptor, {static_cast<const char*>(data), size}, offset)) {
+    return next_pwrite(descriptor, merged->data(), size, offset);
+  }
   const GuardedFile* file = find_guarded_file(descriptor);
   if (file == nullptr || offset < 0) return next_pwrite(descriptor, data, size, offset);
   return state->table.write_pages(file->path, offset, {static_cast<const char*>(data), size},

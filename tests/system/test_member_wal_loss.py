@@ -81,3 +81,23 @@ def test_standby_whose_server_crashes_and_loses_its_last_wal_does_not_elect_with
     zero_wal(catalog, damaged, *page)
     catalog.resume(damaged)
     check_election_waits_for_holder(catalog, damaged, start_count, primary)
+
+
+@pytest.mark.parametrize("cause", ["promotion", "reconnection"])
+def test_damaged_wal_page_that_is_streamed_again_loses_no_commit(catalog, cause):
+    """A stream begins at the start of a segment, and overwrites what the standby has of it."""
+    primary, *standbys = catalog.get_roles()
+    page = commit_on_new_page(catalog, primary)
+    commit_on_new_page(catalog, primary)
+    for name in standbys:
+        catalog.wait_for_replay(name)
+    if cause == "promotion":
+        zero_wal(catalog, standbys[0], *page, PAGE_BYTES)
+        catalog.run_fta("cluster", "switchover", standbys[0], check=False)
+    else:
+        zero_wal(catalog, primary, *page, PAGE_BYTES)
+        signal_processes(catalog, standbys, "walreceiver", signal.SIGTERM)
+    catalog.check_recovery()
+    catalog.kill_all()
+    catalog.start(primary, *standbys)
+    catalog.check_recovery()
