@@ -17,7 +17,7 @@ RESIGNATION_AND_ELECTION_S = 10
 
 
 def zero_wal_page(injector: Injector, generator: random.Random) -> int | None:
-    """The primary resigns and replays up to the page. It must not elect with the standby that has no later WAL."""
+    """The primary restarts and replays up to the page. It must not elect with the standby that has no later WAL."""
     members = injector.cluster.list_nodes("catalog")
     with injector.reserve_nodes(members), contextlib.ExitStack() as stack:
         name = injector.choose_node(generator, "catalog", 1)
@@ -34,12 +34,14 @@ def zero_wal_page(injector: Injector, generator: random.Random) -> int | None:
         except (psycopg2.Error, OSError, ValueError) as error:  # A partition or a failover.
             injector.client.recorder.append("damage_postponed", reason=str(error))
             return None
-        time.sleep(generator.uniform(0, 2))
+        time.sleep(generator.uniform(0.1, 0.5))
         fault_id = injector.record_fault("zeroed_wal_catalog", [name, *holders], segment=segment_name, offset=offset)
         with injector.kill_nodes(holders):
             with injector.pause_nodes([name]):
                 if pathlib.Path(f"/proc/{sender_pid}").exists():  # The primary has not resigned yet.
                     Page(primary.postgresql_directory / "pg_wal" / segment_name, offset // PAGE_BYTES).fill_with_zeros()
+                    if generator.random() < 0.7:  # A crash leaves no time for a checkpoint after the page.
+                        signal.pidfd_send_signal(sender, signal.SIGKILL)
                 else:
                     injector.client.recorder.append("not_reached", fault_id=fault_id)
             time.sleep(RESIGNATION_AND_ELECTION_S)

@@ -1,6 +1,7 @@
 """Rewinds and clones of a member's copy, and faults during them."""
 
 import json
+import os
 import signal
 
 from catalog_harness import MEMBERS, fork_primary, list_pids, signal_processes
@@ -85,14 +86,19 @@ def test_old_disk_during_the_clone_of_the_other_holder_loses_no_commit(catalog):
     catalog.kill(absent)
     catalog.insert_rows(20)
     # Only PostgreSQL is killed: a restarted supervisor would wait for the absent member.
-    signal_processes(catalog, [cloned], "run-catalog-member", signal.SIGSTOP)
-    signal_processes(catalog, [cloned], "checkpointer", signal.SIGKILL)
-    wait_until(lambda: not list_pids(catalog, cloned, "fta: startup"))
     control_path = catalog.get_data_directory(cloned) / "postgresql/global/pg_control"
+    writer_pids = [pid for title in ("checkpointer", "background writer", "fta: startup")
+                   for pid in list_pids(catalog, cloned, title)]
+    # The primary resigns if this pause lasts 5 s, so it includes no slow step.
+    supervisor_pid, = signal_processes(catalog, [cloned], "run-catalog-member", signal.SIGSTOP)
+    os.kill(writer_pids[0], signal.SIGKILL)
+    wait_until(lambda: not any(os.path.exists(f"/proc/{pid}") for pid in writer_pids))
     control_content = control_path.read_bytes()
     corrupt_control_file(catalog, cloned)
-    signal_processes(catalog, [primary], "checkpointer", signal.SIGSTOP)  # Blocks the clone.
-    catalog.resume(cloned)
+    os.kill(supervisor_pid, signal.SIGCONT)
+    wait_until(lambda: "discarding the data" in catalog.read_log(cloned), 120, "the decision to clone")
+    # Blocks the clone, for the 25 s after which the primary's supervisor restarts it.
+    signal_processes(catalog, [primary], "checkpointer", signal.SIGSTOP)
     wait_until(lambda: not control_path.exists(), 120, "the removal of the copy")
     catalog.kill(primary, cloned)
     (catalog.get_data_directory(cloned) / "postgresql.fallback/global/pg_control").write_bytes(control_content)
