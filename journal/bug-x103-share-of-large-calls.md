@@ -9,4 +9,4 @@ own work. The effect on other users was not measured.
 
 **Fix.** Each part runs in the caller's scope.
 
-**Test.** `PathListsTest.EveryPartIsChargedToTheCallingUser`.
+**Test.** `PathListsTest.EveryPartIsChargedToTheCallingUser`, which fails without that scope.

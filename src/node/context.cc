@@ -10,7 +10,9 @@ void record_principal(http::Exchange& exchange, const auth::Principal& principal
   exchange.get_record().token_id = principal.token_id;
 }
 
-Status NodeContext::refresh_revocations() const { return credentials.refresh_revocations(membership); }
+Status NodeContext::refresh_revocations() const {
+  return credentials.refresh_revocations(membership, 2 * config.settings.heartbeat_interval_s);
+}
 
 Result<std::shared_ptr<const auth::Principal>> NodeContext::authenticate_request(http::Exchange& exchange) const {
   const std::string_view authorization = exchange.get_request().headers.get("Authorization");

@@ -17,9 +17,9 @@ class Credentials {
 
   // Reloads the key file, and gives the client an fta.internal token from the active key. For one thread.
   Status refresh_keys();
-  // Returns once the list has every revocation that is older than two heartbeat intervals, or fails after
-  // catalog_wait_s. Also takes the catalog's clock from the last heartbeat. Thread-safe.
-  Status refresh_revocations(catalog::Membership& membership);
+  // Returns once the list has every revocation that is older than `max_age_s` or that a heartbeat has announced, or
+  // fails after catalog_wait_s. Also takes the catalog's clock from the last heartbeat. Thread-safe.
+  Status refresh_revocations(catalog::Membership& membership, double max_age_s = HUGE_VAL);
 
  private:
   const std::string node_name_;
