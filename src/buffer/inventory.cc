@@ -1,6 +1,10 @@
 #include "buffer/inventory.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+
+#include <map>
+#include <set>
 
 #include "buffer/state_follower.h"
 #include "common/fault_point.h"
@@ -14,12 +18,14 @@ using catalog::ReplicaRecord;
 constexpr size_t kBatchSize = 5000;
 constexpr size_t kMaxViolationCount = 10'000;
 
-// Calls `visit` with the catalog's state of each replica.
-Status resolve_replicas(node::NodeContext& context, std::span<const StoredReplica> replicas, bool aborts_uploads,
+// Calls `visit` with the catalog's state of each replica. `operation` supplies the options.
+Status resolve_replicas(node::NodeContext& context, std::span<const StoredReplica> replicas,
+                        catalog::ResolveReplicas operation,
                         const std::function<void(const StoredReplica&, ReplicaState)>& visit) {
   while (!replicas.empty()) {
     const auto batch = replicas.first(std::min(kBatchSize, replicas.size()));
-    catalog::ResolveReplicas operation{context.membership.get_incarnation(), {}, aborts_uploads};
+    operation.incarnation = context.membership.get_incarnation();
+    operation.replicas.clear();
     for (const StoredReplica& replica : batch) operation.replicas.push_back(replica.key);
     const std::vector<ReplicaState> states = FTA_TRY(context.get_catalog().call(operation));
     for (size_t index = 0; index < batch.size(); ++index) visit(batch[index], states.at(index));
@@ -28,33 +34,100 @@ Status resolve_replicas(node::NodeContext& context, std::span<const StoredReplic
   return {};
 }
 
-Status load_table(node::NodeContext& context, LocalReplicas& local) {
-  std::vector<StoredReplica> replicas;
-  for (int shard_index = 0; shard_index < ReplicaStore::kShardCount; ++shard_index) {
-    std::ranges::copy(FTA_TRY(local.store.list_shard(shard_index)), std::back_inserter(replicas));
-  }
-  std::ranges::sort(replicas, {}, &StoredReplica::modified_at_s);  // The initial eviction order.
-  return resolve_replicas(context, replicas, true, [&](const StoredReplica& replica, ReplicaState state) {
-    halt_if_unknown(context, replica.key.replica_id, state);
-    if (!local.table.find(replica.key.replica_id)) local.table.insert(replica.key, replica.size, state);
-  });
+// Also makes the file durable, which its writer may not have done.
+Status verify_unrecorded_file(ReplicaStore& store, ReplicaKey key) {
+  FTA_TRY(File::open(store.get_path(key), O_RDONLY).and_then(&File::sync));
+  FTA_TRY(store.sync_name(key.replica_id));
+  return FTA_TRY(store.open_file(key)).verify_blocks([](int64_t) { return Status(); });
 }
 
-Status report_missing_replicas(node::NodeContext& context, LocalReplicas& local,
-                               const std::vector<ReplicaRecord>& records) {
-  catalog::ReportLostReplicas report{context.membership.get_incarnation()};
-  for (const ReplicaRecord& record : records) {
-    const std::optional<ReplicaInfo> info = local.table.find(record.replica_id);
-    if (!info || info->size != record.size) report.replicas.push_back({record.replica_id, record.file_id});
+// Fills the table at the node's start. reconcile_disk can be repeated after a failure.
+class Inventory {
+ public:
+  Inventory(node::NodeContext& context, LocalReplicas& local) : context_(context), local_(local) {}
+
+  Status reconcile_disk() {
+    std::vector<StoredReplica> replicas;
+    for (int shard_index = 0; shard_index < ReplicaStore::kShardCount; ++shard_index) {
+      std::ranges::copy(FTA_TRY(local_.store.list_shard(shard_index)), std::back_inserter(replicas));
+    }
+    std::erase_if(replicas, [&](const auto& replica) { return local_.table.find(replica.key.replica_id).has_value(); });
+    std::ranges::sort(replicas, {}, &StoredReplica::modified_at_s);  // The initial eviction order.
+    std::map<ReplicaId, StoredReplica> replicas_in_doubt;
+    FTA_TRY(resolve_replicas(context_, replicas, {.aborts_uploads = true, .is_unverified = true},
+                             [&](const StoredReplica& replica, ReplicaState state) {
+                               if (is_in_doubt(state)) {
+                                 replicas_in_doubt[replica.key.replica_id] = replica;
+                               } else {
+                                 insert_replica(replica, state);
+                               }
+                             }));
+    if (!replicas_in_doubt.empty()) FTA_TRY(resolve_intact_replicas(std::move(replicas_in_doubt)));
+    return visit_recorded_replicas(context_, std::bind_front(&Inventory::report_missing_replicas, this));
   }
-  if (report.replicas.empty()) return {};
-  spdlog::error("{} recorded replicas are missing or have the wrong length, the first with file_id={}",
-                report.replicas.size(), report.replicas.front().file_id);
-  FTA_TRY(call_until_decided(context, report));
-  for (const ReplicaKey& key : report.replicas) local.table.mark_lost(key.replica_id);
-  local.counters.lost_replica_count += std::ssize(report.replicas);
-  return {};
-}
+
+ private:
+  void insert_replica(const StoredReplica& replica, ReplicaState state) {
+    halt_if_unknown(context_, replica.key.replica_id, state);
+    if (replica.has_stat_error) unreadable_ids_.insert(replica.key.replica_id);
+    local_.table.insert(replica.key, replica.size, state);
+  }
+
+  // The catalog may record any of these replicas, now or later, and a crash can have torn an unrecorded one.
+  Status resolve_intact_replicas(std::map<ReplicaId, StoredReplica> replicas) {
+    std::vector<StoredReplica> kept_replicas;
+    FTA_TRY(visit_recorded_replicas(context_, [&](const std::vector<ReplicaRecord>& records) {
+      for (const ReplicaRecord& record : records) {
+        if (const auto recorded = replicas.extract(record.replica_id)) kept_replicas.push_back(recorded.mapped());
+      }
+      return Status();
+    }));
+    spdlog::info("verifying {} replicas that the catalog does not record", replicas.size());
+    for (const auto& [replica_id, replica] : replicas) {
+      const Status status = verify_unrecorded_file(local_.store, replica.key);
+      if (!status && status.error().code == ErrorCode::corrupt) {
+        spdlog::error("file_id={} quarantining an unrecorded replica: {}", replica.key.file_id, status.error().message);
+        FTA_TRY(report_lost_replicas({replica.key}));
+        insert_replica(replica, ReplicaState::removed);
+        local_.table.mark_lost(replica_id);
+      } else {
+        if (!status) unreadable_ids_.insert(replica_id);
+        kept_replicas.push_back(replica);
+      }
+    }
+    return resolve_replicas(context_, kept_replicas, {.aborts_uploads = true},
+                            std::bind_front(&Inventory::insert_replica, this));
+  }
+
+  Status report_missing_replicas(const std::vector<ReplicaRecord>& records) {
+    std::vector<ReplicaKey> keys;
+    for (const ReplicaRecord& record : records) {
+      const std::optional<ReplicaInfo> info = local_.table.find(record.replica_id);
+      if (info && unreadable_ids_.contains(record.replica_id)) {
+        local_.table.set_size(record.replica_id, record.size);
+        local_.add_suspect(record);
+      } else if (!info || info->size != record.size) {
+        keys.push_back({record.replica_id, record.file_id});
+      }
+    }
+    if (keys.empty()) return {};
+    spdlog::error("{} recorded replicas are missing or have the wrong length, the first with file_id={}", keys.size(),
+                  keys.front().file_id);
+    FTA_TRY(report_lost_replicas(keys));
+    for (const ReplicaKey& key : keys) local_.table.mark_lost(key.replica_id);
+    return {};
+  }
+
+  Status report_lost_replicas(const std::vector<ReplicaKey>& keys) {
+    FTA_TRY(call_until_decided(context_, catalog::ReportLostReplicas{context_.membership.get_incarnation(), keys}));
+    local_.counters.lost_replica_count += std::ssize(keys);
+    return {};
+  }
+
+  node::NodeContext& context_;
+  LocalReplicas& local_;
+  std::set<ReplicaId> unreadable_ids_;  // An I/O error can be transient, so the repairer decides about these.
+};
 
 class Audit {
  public:
@@ -95,7 +168,7 @@ class Audit {
         failures[record.replica_id] = {record, status.error()};
       }
     }
-    return resolve_replicas(context_, suspects, false, [&](const StoredReplica& suspect, ReplicaState state) {
+    return resolve_replicas(context_, suspects, {}, [&](const StoredReplica& suspect, ReplicaState state) {
       if (is_unrecorded(state)) return;
       const auto& [record, error] = failures.at(suspect.key.replica_id);
       std::error_code ignored;
@@ -108,7 +181,7 @@ class Audit {
   // A removal reaches the table as a notice, so a file is an orphan only if the table still disagrees after those.
   Status check_files(const std::vector<StoredReplica>& files) {
     std::vector<ReplicaKey> suspects;
-    FTA_TRY(resolve_replicas(context_, files, false, [&](const StoredReplica& file, ReplicaState state) {
+    FTA_TRY(resolve_replicas(context_, files, {}, [&](const StoredReplica& file, ReplicaState state) {
       const std::optional<ReplicaInfo> info = local_.table.find(file.key.replica_id);
       if (info && info->state == ReplicaState::uploading) return;  // Its publish can be pending.
       if (is_unrecorded(state)) suspects.push_back(file.key);
@@ -123,7 +196,7 @@ class Audit {
     std::vector<StoredReplica> orphans;
     orphans.reserve(suspects.size());
     for (const ReplicaKey& key : suspects) orphans.push_back({key});
-    return resolve_replicas(context_, orphans, false, [&](const StoredReplica& file, ReplicaState state) {
+    return resolve_replicas(context_, orphans, {}, [&](const StoredReplica& file, ReplicaState state) {
       if (is_unrecorded(state) && is_orphan(file.key)) {
         add_violation("orphan_replica", file.key, "the catalog does not record it, and no unlink is pending");
       }
@@ -165,11 +238,8 @@ Status visit_recorded_replicas(node::NodeContext& context,
 
 Status reconcile_inventory(node::NodeContext& context, LocalReplicas& local) {
   FTA_TRY(local.store.initialize_directory());
-  FTA_TRY(catalog::retry_while_unavailable([&]() -> Status {
-    FTA_TRY(load_table(context, local));
-    return visit_recorded_replicas(
-        context, [&](const auto& records) { return report_missing_replicas(context, local, records); });
-  }));
+  Inventory inventory(context, local);
+  FTA_TRY(catalog::retry_while_unavailable([&] { return inventory.reconcile_disk(); }));
   FTA_FAULT_POINT("inventory.before_ready");
   FTA_TRY(call_until_decided(context, catalog::MarkNodeReady{context.membership.get_incarnation()}));
   spdlog::info("the inventory of {} replicas is reconciled", local.table.get_replica_count());

@@ -1,6 +1,7 @@
 #include "buffer/replica_store.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -71,7 +72,10 @@ Status ReplicaStore::initialize_directory() {
     const fs::path shard = get_shard_directory(shard_index);
     if (::mkdir(shard.c_str(), 0755) != 0 && errno != EEXIST) return make_system_error("create", shard.native());
     for (const fs::path& path : FTA_TRY(list_directory(shard))) {
-      if (path.native().ends_with(ReplicaFileWriter::kPartialSuffix)) FTA_TRY(remove_file(path));
+      if (!path.native().ends_with(ReplicaFileWriter::kPartialSuffix)) continue;
+      if (const Status status = remove_file(path); !status) {
+        spdlog::error("a partial replica remains until the next start: {}", status.error().message);
+      }
     }
   }
   return sync_directory(directory_);
@@ -144,7 +148,11 @@ Result<std::vector<StoredReplica>> ReplicaStore::list_shard(int shard_index) con
   for (const fs::path& path : FTA_TRY(list_directory(get_shard_directory(shard_index)))) {
     const std::optional<ReplicaKey> key = parse_name(path.filename().native());
     if (!key || get_shard_index(key->replica_id) != shard_index) continue;
-    if (const auto attributes = FTA_TRY(get_attributes(path))) {
+    const auto result = get_attributes(path);
+    if (!result) {
+      spdlog::error("file_id={} {}", key->file_id, result.error().message);
+      replicas.push_back({.key = *key, .has_stat_error = true});
+    } else if (const auto& attributes = *result) {
       replicas.push_back({*key, get_payload_size(attributes->st_size), attributes->st_mtime});
     }
   }

@@ -15,6 +15,7 @@ struct StoredReplica {
   ReplicaKey key;
   int64_t size = 0;  // Of the payload; 0 if the file's length is invalid.
   int64_t modified_at_s = 0;
+  bool has_stat_error = false;  // The size and the time are unknown.
 };
 
 // Thread-safe.

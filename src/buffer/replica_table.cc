@@ -97,6 +97,18 @@ void ReplicaTable::insert(ReplicaKey key, int64_t size, ReplicaState state) {
   });
 }
 
+void ReplicaTable::set_size(ReplicaId replica_id, int64_t size) {
+  const std::lock_guard lock(mutex_);
+  Entry& entry = entries_.at(replica_id);
+  if (is_held(entry)) {
+    ledger_.release_bytes(entry.space_class, entry.size);
+    ledger_.charge_bytes(entry.space_class, size);
+  }
+  count_replica(entry, -1);
+  entry.size = entry.used_bytes = size;
+  count_replica(entry, +1);
+}
+
 Status ReplicaTable::reserve_replica(ReplicaKey key, SpaceClass space_class, int64_t size) {
   const std::lock_guard lock(mutex_);
   if (entries_.contains(key.replica_id)) {

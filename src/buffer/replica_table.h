@@ -59,6 +59,8 @@ class ReplicaTable {
 
   // Adds a replica that was found on the disk.
   void insert(ReplicaKey key, int64_t size, ReplicaState state);
+  // Corrects the size that `insert` was given.
+  void set_size(ReplicaId replica_id, int64_t size);
 
   // Adds an incomplete replica, with a reference for its writer. Errors: those of SpaceLedger::reserve.
   Status reserve_replica(ReplicaKey key, SpaceClass space_class, int64_t size);

@@ -62,7 +62,8 @@ struct ResolveReplicas {
   Incarnation incarnation;
   std::vector<ReplicaKey> replicas;
   bool aborts_uploads = false;
-  FTA_FIELDS(ResolveReplicas, incarnation, replicas, aborts_uploads)
+  bool is_unverified = false;  // The files can be torn, so a replica that would be recorded stays `unexplained`.
+  FTA_FIELDS(ResolveReplicas, incarnation, replicas, aborts_uploads, is_unverified)
 };
 
 struct ReplicaRecord {

@@ -66,9 +66,9 @@ END $$;
 
 -- Precondition: the files are locked. Explains the unrecorded replicas of existing files, which an old disk, a crash
 -- before a publish or a damaged page leaves. One whose file could be evicted gets the order to unlink it, and its id is
--- returned. Any other may be the last copy, and is recorded (R7, R10).
-CREATE FUNCTION resolve_unrecorded_replicas(unrecorded_replicas listed_replica[]) RETURNS bigint[]
-LANGUAGE plpgsql AS $$
+-- returned. Any other may be the last copy, and is recorded (R7, R10) if may_record is set.
+CREATE FUNCTION resolve_unrecorded_replicas(unrecorded_replicas listed_replica[], may_record boolean DEFAULT true)
+RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE ids record;
 BEGIN
   IF cardinality(unrecorded_replicas) = 0 THEN RETURN '{}'; END IF;
@@ -80,7 +80,8 @@ BEGIN
     SELECT replica_id, file_id, node_id, true FROM unrecorded WHERE is_safe_on_tape RETURNING replica_id
   ), adopted AS (
     INSERT INTO replicas (file_id, replica_id, node_id)
-    SELECT file_id, replica_id, node_id FROM unrecorded WHERE NOT is_safe_on_tape AND NOT is_file_disputed(file_id)
+    SELECT file_id, replica_id, node_id FROM unrecorded
+    WHERE may_record AND NOT is_safe_on_tape AND NOT is_file_disputed(file_id)
     ON CONFLICT DO NOTHING RETURNING file_id)
   SELECT ARRAY(TABLE ordered) ordered_replicas, ARRAY(TABLE adopted) adopted_files INTO ids;
   PERFORM reconcile_locked_files(ids.adopted_files);
@@ -101,7 +102,8 @@ BEGIN
       WHERE (SELECT replica_id <> ALL (revoked_replica_ids) FROM uploads WHERE has_key(file_id, stored.file_id))));
     listed := list_unrecorded_replicas(parse_replicas(jsonb_build_array(request), ARRAY[node]));
     IF lock_files(ARRAY(SELECT file_id FROM unnest(listed))) <> '{}' THEN
-      ordered_ids := resolve_unrecorded_replicas(list_unrecorded_replicas(listed));
+      ordered_ids := resolve_unrecorded_replicas(list_unrecorded_replicas(listed),
+                                                 NOT request @> '{"is_unverified": true}');
     END IF;
   END IF;
   RETURN get_replica_states(request, ordered_ids);
