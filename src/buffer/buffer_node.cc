@@ -54,6 +54,10 @@ struct BufferNode::Parts {
           fmt::format("{} replicas are kept because their catalog records are missing or disputed; see `fta audit`",
                       replica_count));
     }
+    if (const int64_t replica_count = local.table.count_unlink_errors(); replica_count > 0) {
+      report.alarms.push_back(fmt::format(
+          "{} removed replicas cannot be unlinked; see the node's log, and check its file system", replica_count));
+    }
     visit_fields(local.counters, [&](const char* name, const auto& count) { report.counters[name] = count.load(); });
     visit_fields(report.buffer, [&](const char* name, int64_t value) { set_gauge(name, value); });
     set_gauge("replica_count", local.table.get_replica_count());

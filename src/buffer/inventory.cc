@@ -198,14 +198,15 @@ class Audit {
     for (const ReplicaKey& key : suspects) orphans.push_back({key});
     return resolve_replicas(context_, orphans, {}, [&](const StoredReplica& file, ReplicaState state) {
       if (is_unrecorded(state) && is_orphan(file.key)) {
-        add_violation("orphan_replica", file.key, "the catalog does not record it, and no unlink is pending");
+        add_violation("orphan_replica", file.key,
+                      "the catalog does not record it, and its unlink has failed or is not pending");
       }
     });
   }
 
   bool is_orphan(const ReplicaKey& key) const {
     const std::optional<ReplicaInfo> info = local_.table.find(key.replica_id);
-    if (info) return info->state != ReplicaState::removed && !info->is_claimed;
+    if (info) return info->has_unlink_error || (info->state != ReplicaState::removed && !info->is_claimed);
     std::error_code ignored;
     return std::filesystem::exists(local_.store.get_path(key), ignored);
   }

@@ -210,6 +210,11 @@ Result<ReplicaFileReader> LocalReplicas::open_file(ReplicaId replica_id, const F
   return reader;
 }
 
+Status LocalReplicas::remove_replica_file(const ReplicaInfo& replica) {
+  if (replica.is_lost) FTA_TRY(store.quarantine_file(replica.key));
+  return remove_file(store.get_path(replica.key));
+}
+
 // One read per tape copy, or a user's read of a recalled file, is the usual life of a replica. Caching those costs CPU
 // time and evicts the files that are read again. Reads of parts, as by a client with several streams, add up.
 bool LocalReplicas::count_read(const ReadRequest& request) {

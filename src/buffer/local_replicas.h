@@ -47,6 +47,9 @@ class LocalReplicas {
   // Opens a replica without a reference, and checks its footer against `file`.
   Result<ReplicaFileReader> open_file(ReplicaId replica_id, const FileRecord& file) const;
 
+  // Quarantines the file of a lost replica, and unlinks any other. The caller syncs the name.
+  Status remove_replica_file(const ReplicaInfo& replica);
+
   // Suspects are replicas that await verification by the repairer.
   void add_suspect(const catalog::ReplicaRecord& replica);
   std::optional<catalog::ReplicaRecord> take_suspect();

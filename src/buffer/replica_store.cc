@@ -6,7 +6,7 @@
 
 #include <algorithm>
 #include <charconv>
-#include <set>
+#include <map>
 
 #include "common/clock.h"
 
@@ -106,14 +106,15 @@ Status ReplicaStore::sync_shard(int shard_index) {
   return {};
 }
 
-Status ReplicaStore::remove_files(std::span<const ReplicaKey> keys) {
-  std::set<int> shard_indexes;
+std::vector<Status> ReplicaStore::sync_names(std::span<const ReplicaKey> keys) {
+  std::map<int, Status> shard_statuses;
+  std::vector<Status> statuses;
   for (const ReplicaKey& key : keys) {
-    FTA_TRY(remove_file(get_path(key)));
-    shard_indexes.insert(get_shard_index(key.replica_id));
+    const auto [shard, is_new] = shard_statuses.try_emplace(get_shard_index(key.replica_id));
+    if (is_new) shard->second = sync_shard(shard->first);
+    statuses.push_back(shard->second);
   }
-  for (const int shard_index : shard_indexes) FTA_TRY(sync_shard(shard_index));
-  return {};
+  return statuses;
 }
 
 Status ReplicaStore::quarantine_file(ReplicaKey key) {

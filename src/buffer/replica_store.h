@@ -40,8 +40,8 @@ class ReplicaStore {
   // Makes earlier changes of the replica's name durable. Concurrent calls share one fsync.
   Status sync_name(ReplicaId replica_id);
 
-  // Unlinks durably. Absent replicas are not an error.
-  Status remove_files(std::span<const ReplicaKey> keys);
+  // Like sync_name, with one fsync for each shard. Returns the result for each of `keys`.
+  std::vector<Status> sync_names(std::span<const ReplicaKey> keys);
 
   // Moves a replica, if it exists, to the quarantine directory.
   Status quarantine_file(ReplicaKey key);

@@ -7,9 +7,11 @@ namespace {
 
 // How long a write waits for readers to finish when nothing else can be evicted.
 constexpr double kReaderWaitS = 1;
+constexpr double kUnlinkRetryDelayS = 1;
 
 bool is_held(const ReplicaInfo& info) {
-  return info.reference_count > 0 || !(is_evictable(info.state) || info.state == ReplicaState::removed);
+  return info.reference_count > 0 || info.has_unlink_error ||
+         !(is_evictable(info.state) || info.state == ReplicaState::removed);
 }
 
 CacheSegment get_segment(const ReplicaInfo& info) {
@@ -44,7 +46,7 @@ ReplicaTable::Queue* ReplicaTable::get_queue(const ReplicaInfo& info) {
     case ReplicaState::popular:
       return &cached_[get_segment(info)];
     case ReplicaState::removed:
-      return &removed_;
+      return info.has_unlink_error ? &unlink_failed_ : &removed_;
     default:
       return is_in_doubt(info.state) ? &in_doubt_ : nullptr;
   }
@@ -55,6 +57,7 @@ void ReplicaTable::count_replica(const ReplicaInfo& info, int sign) {
   reference_count_ += sign * info.reference_count;
   if (get_queue(info) == &cached_[get_segment(info)]) cached_bytes_[get_segment(info)] += sign * info.size;
   if (is_in_doubt(info.state)) in_doubt_count_ += sign;
+  if (info.has_unlink_error) unlink_error_count_ += sign;
   if (!is_held(info)) (info.state == ReplicaState::removed ? removed_bytes_ : evictable_bytes_) += sign * info.size;
 }
 
@@ -244,11 +247,13 @@ std::vector<ReplicaKey> ReplicaTable::claim_evictions(int64_t extra_bytes, size_
 
 std::vector<ReplicaInfo> ReplicaTable::claim_removed(size_t limit, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  replica_removed_.wait(lock, stop, [&] { return !removed_.empty(); });
+  replica_removed_.wait_for(lock, stop, Seconds(kUnlinkRetryDelayS), [&] { return !removed_.empty(); });
+  const double retry_cutoff_s = get_monotonic_s() - kUnlinkRetryDelayS;
   std::vector<ReplicaInfo> replicas;
   // Unlinking a large file is slow, and writers wait for the whole batch.
-  for (int64_t byte_count = 0; !removed_.empty() && replicas.size() < limit && byte_count <= get_headroom_bytes();) {
-    Entry& entry = removed_.front();
+  for (int64_t byte_count = 0; replicas.size() < limit && byte_count <= get_headroom_bytes();) {
+    if (removed_.empty() && (unlink_failed_.empty() || unlink_failed_.front().queued_at_s > retry_cutoff_s)) break;
+    Entry& entry = removed_.empty() ? unlink_failed_.front() : removed_.front();
     update_entry(entry, [&] { entry.is_claimed = true; });
     byte_count += entry.size;
     replicas.push_back(entry);
@@ -261,6 +266,15 @@ void ReplicaTable::cancel_claim(ReplicaId replica_id) {
   Entry& entry = entries_.at(replica_id);
   update_entry(entry, [&] { entry.is_claimed = false; });
   claim_ended_.notify_all();
+}
+
+void ReplicaTable::record_unlink_error(ReplicaId replica_id) {
+  const std::lock_guard lock(mutex_);
+  Entry& entry = entries_.at(replica_id);
+  update_entry(entry, [&] {
+    entry.is_claimed = false;
+    entry.has_unlink_error = true;
+  });
 }
 
 std::vector<ReplicaKey> ReplicaTable::list_stale_uploads(double timeout_s, size_t limit) const {
@@ -344,6 +358,11 @@ catalog::BufferReport ReplicaTable::get_report() const {
 int64_t ReplicaTable::get_replica_count() const {
   const std::lock_guard lock(mutex_);
   return std::ssize(entries_);
+}
+
+int64_t ReplicaTable::count_unlink_errors() const {
+  const std::lock_guard lock(mutex_);
+  return unlink_error_count_;
 }
 
 int64_t ReplicaTable::count_replicas_in_doubt() const {

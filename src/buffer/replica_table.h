@@ -45,8 +45,9 @@ struct ReplicaInfo {
   bool is_complete = false;
   bool is_claimed = false;  // By claim_evictions or claim_removed.
   bool needs_copy = false;
-  bool was_requested = false;  // It was pinned, or came from tape.
-  bool is_lost = false;        // Removed because it is corrupt: quarantine it.
+  bool was_requested = false;     // It was pinned, or came from tape.
+  bool is_lost = false;           // Removed because it is corrupt: quarantine it.
+  bool has_unlink_error = false;  // Removed, but its bytes stay held.
 };
 
 // Thread-safe. `removed` is a final state, and a replica leaves the table only when it has left the disk.
@@ -87,9 +88,11 @@ class ReplicaTable {
   // Claims up to `limit` unreferenced replicas: those that a user asked to evict, then spare and cached
   // ones until the headroom is restored and `extra_bytes` more are free. They admit no reader until cancel_claim.
   std::vector<ReplicaKey> claim_evictions(int64_t extra_bytes, size_t limit);
-  // Waits for unreferenced removed replicas, and claims up to `limit`. Returns none if `stop` is requested.
+  // Waits for unreferenced removed replicas, and claims up to `limit`. Can return none.
   std::vector<ReplicaInfo> claim_removed(size_t limit, const std::stop_token& stop);
   void cancel_claim(ReplicaId replica_id);
+  // Ends a claim of claim_removed, which returns the replica again after a delay and after all others.
+  void record_unlink_error(ReplicaId replica_id);
 
   // Up to `limit` replicas that have been complete, idle and `uploading` for `timeout_s`.
   std::vector<ReplicaKey> list_stale_uploads(double timeout_s, size_t limit) const;
@@ -103,6 +106,7 @@ class ReplicaTable {
   catalog::BufferReport get_report() const;
   int64_t get_replica_count() const;
   int64_t count_replicas_in_doubt() const;
+  int64_t count_unlink_errors() const;
 
  private:
   struct Entry : ReplicaInfo, boost::intrusive::list_base_hook<> {
@@ -129,7 +133,7 @@ class ReplicaTable {
   SpaceLedger ledger_;
   std::unordered_map<ReplicaId, Entry> entries_;
   // The unreferenced, unclaimed replicas in each state, oldest first.
-  Queue uploading_, eviction_requested_, spare_, removed_, in_doubt_;
+  Queue uploading_, eviction_requested_, spare_, removed_, unlink_failed_, in_doubt_;
   std::array<Queue, kCacheSegmentCount> cached_;
   SegmentBytes cached_bytes_{};
   std::deque<ReplicaId> copy_requests_;
@@ -138,6 +142,7 @@ class ReplicaTable {
   int64_t removed_bytes_ = 0;    // Not held, and removed.
   int64_t reference_count_ = 0;
   int64_t in_doubt_count_ = 0;
+  int64_t unlink_error_count_ = 0;
 };
 
 }  // namespace fta::buffer

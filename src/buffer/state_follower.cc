@@ -145,28 +145,35 @@ Status StateFollower::resolve_replicas(const std::vector<ReplicaKey>& keys) {
 }
 
 void StateFollower::unlink_removed_replicas(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
-    const std::vector<ReplicaInfo> replicas = local_.table.claim_removed(kBatchSize, stop);
-    if (const Status status = unlink_replicas(replicas); !status) {
-      spdlog::error("retrying to unlink {} replicas after: {}", replicas.size(), status.error().message);
-      for (const ReplicaInfo& replica : replicas) local_.table.cancel_claim(replica.key.replica_id);
-      sleep_for(kRetryDelayS, stop);
-    }
-  }
+  while (!stop.stop_requested()) unlink_replicas(local_.table.claim_removed(kBatchSize, stop));
 }
 
-Status StateFollower::unlink_replicas(const std::vector<ReplicaInfo>& replicas) {
-  if (replicas.empty()) return {};
+void StateFollower::unlink_replicas(const std::vector<ReplicaInfo>& replicas) {
+  if (replicas.empty()) return;
+  const auto record_error = [&](ReplicaKey key, const Error& error) {
+    if (const auto info = local_.table.find(key.replica_id); info && !info->has_unlink_error) {
+      spdlog::error("file_id={} retrying to unlink a replica after: {}", key.file_id, error.message);
+    }
+    local_.table.record_unlink_error(key.replica_id);
+  };
   FTA_FAULT_POINT("evict.before_unlink");
   std::vector<ReplicaKey> keys;
   for (const ReplicaInfo& replica : replicas) {
-    if (replica.is_lost) FTA_TRY(local_.store.quarantine_file(replica.key));
-    keys.push_back(replica.key);
+    if (const Status status = local_.remove_replica_file(replica)) {
+      keys.push_back(replica.key);
+    } else {
+      record_error(replica.key, status.error());
+    }
   }
-  FTA_TRY(local_.store.remove_files(keys));
+  const std::vector<Status> statuses = local_.store.sync_names(keys);
   FTA_FAULT_POINT("evict.after_unlink");
-  for (const ReplicaKey& key : keys) local_.table.erase(key.replica_id);
-  return {};
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (statuses[index]) {
+      local_.table.erase(keys[index].replica_id);
+    } else {
+      record_error(keys[index], statuses[index].error());
+    }
+  }
 }
 
 }  // namespace fta::buffer

@@ -25,7 +25,7 @@ class StateFollower {
   // Returns false if the replica is absent.
   bool apply_state(ReplicaId replica_id, ReplicaState state, std::optional<bool> needs_copy = {});
   void unlink_removed_replicas(const std::stop_token& stop);
-  Status unlink_replicas(const std::vector<ReplicaInfo>& replicas);
+  void unlink_replicas(const std::vector<ReplicaInfo>& replicas);
 
   node::NodeContext& context_;
   LocalReplicas& local_;
