@@ -161,6 +161,17 @@ TEST_F(LocalReplicasTest, TrimsTheQuarantineToItsNewestFile) {
   EXPECT_EQ(std::distance(fs::directory_iterator(directory / "quarantine"), {}), 1);
 }
 
+TEST_F(LocalReplicasTest, KeepsQuarantineAgesOverARestart) {
+  ASSERT_TRUE(store_replica(1, "content"));
+  ASSERT_TRUE(local.store.quarantine_file({ReplicaId{1}, kFileId}));
+  ASSERT_TRUE(local.store.trim_quarantine(kCapacity, 0.01));
+  sleep_for(0.02);
+  ASSERT_TRUE(local.store.trim_quarantine(kCapacity, 3600));
+  EXPECT_FALSE(fs::is_empty(directory / "quarantine"));
+  ASSERT_TRUE(ReplicaStore(directory, "").trim_quarantine(kCapacity, 0.01));
+  EXPECT_TRUE(fs::is_empty(directory / "quarantine"));
+}
+
 TEST_F(LocalReplicasTest, FailsOverInMidStream) {
   const std::string content = make_content(4 * kBlockPayloadBytes);
   ASSERT_TRUE(store_replica(1, content));

@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <charconv>
-#include <map>
+#include <fstream>
+#include <iomanip>
+#include <sstream>
 
 #include "common/clock.h"
 
@@ -16,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxQuarantinedFileCount = 10'000;
+constexpr double kAgeSaveIntervalS = 60;
 
 // Ids of similar age share 16 directories: enough for parallel creates, and few enough to share fsyncs.
 int get_shard_index(ReplicaId replica_id) {
@@ -125,23 +128,41 @@ Status ReplicaStore::quarantine_file(ReplicaKey key) {
 }
 
 Status ReplicaStore::trim_quarantine(int64_t max_bytes, double max_age_s) {
-  std::vector<std::tuple<double, int64_t, fs::path>> files;
+  if (!trimmed_at_s_) {
+    std::ifstream saved_ages(get_quarantine_ages_path());
+    for (std::string name; saved_ages >> std::quoted(name);) saved_ages >> quarantine_ages_s_[name];
+  }
+  const double now_s = get_monotonic_s();
+  const double elapsed_s = now_s - trimmed_at_s_.value_or(now_s);
+  std::vector<std::tuple<double, double, int64_t, fs::path>> files;  // The time of the rename orders equal ages.
   for (const fs::path& path : FTA_TRY(list_directory(quarantine_directory_))) {
-    if (const auto attributes = FTA_TRY(get_attributes(path))) {
-      const timespec& renamed_at = attributes->st_ctim;
-      files.emplace_back(get_unix_time_s() - renamed_at.tv_sec - renamed_at.tv_nsec * 1e-9, attributes->st_size, path);
-    }
+    const auto attributes = get_attributes(path).value_or(std::nullopt);
+    const timespec renamed_at = attributes ? attributes->st_ctim : timespec{};
+    const auto known = quarantine_ages_s_.find(path.filename());
+    files.emplace_back(known == quarantine_ages_s_.end() ? 0 : known->second + elapsed_s,
+                       -renamed_at.tv_sec - renamed_at.tv_nsec * 1e-9, attributes ? attributes->st_size : 0, path);
   }
   std::sort(files.begin(), files.end());
+  trimmed_at_s_ = now_s;
+  quarantine_ages_s_.clear();
+
+  Status status;
+  std::ostringstream ages;
   int64_t total_bytes = 0;
   for (size_t index = 0; index < files.size(); ++index) {
-    const auto& [age_s, length, path] = files[index];
+    const auto& [age_s, rename_order, length, path] = files[index];
+    quarantine_ages_s_[path.filename()] = age_s;
+    ages << path.filename() << ' ' << std::fixed << age_s << '\n';
     total_bytes += length;
     if (age_s > max_age_s || (index > 0 && total_bytes > max_bytes) || index >= kMaxQuarantinedFileCount) {
-      FTA_TRY(remove_file(path));
+      if (const Status removal = remove_file(path); !removal) status = removal;
     }
   }
-  return {};
+  if (!files.empty() && elapsed_s > 0 && now_s >= ages_saved_at_s_ + kAgeSaveIntervalS) {
+    ages_saved_at_s_ = now_s;
+    FTA_TRY(replace_file(get_quarantine_ages_path(), ages.view()));
+  }
+  return status;
 }
 
 Result<std::vector<StoredReplica>> ReplicaStore::list_shard(int shard_index) const {

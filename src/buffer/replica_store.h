@@ -3,6 +3,8 @@
 
 #include <array>
 #include <atomic>
+#include <cmath>
+#include <map>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -47,6 +49,7 @@ class ReplicaStore {
   Status quarantine_file(ReplicaKey key);
 
   // Unlinks quarantined files older than `max_age_s`, and the oldest others beyond `max_bytes` except for the newest.
+  // Age is the time for which the node has run since, so that no clock step changes it. Not thread-safe.
   Status trim_quarantine(int64_t max_bytes, double max_age_s);
 
   // The complete replica files of one shard.
@@ -67,11 +70,15 @@ class ReplicaStore {
 
   std::filesystem::path get_shard_directory(int shard_index) const;
   Status sync_shard(int shard_index);
+  std::filesystem::path get_quarantine_ages_path() const { return directory_ / "quarantine-ages"; }
 
   const std::filesystem::path directory_;
   const std::filesystem::path quarantine_directory_;
   const std::string cluster_id_;
   std::array<Shard, kShardCount> shards_;
+  std::map<std::string, double> quarantine_ages_s_;  // By file name, at trimmed_at_s_.
+  std::optional<double> trimmed_at_s_;
+  double ages_saved_at_s_ = -INFINITY;
 };
 
 }  // namespace fta::buffer
