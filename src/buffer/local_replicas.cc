@@ -73,16 +73,15 @@ class LocalReplicas::Sink final : public ReplicaSink {
     FTA_TRY(local_.table.allocate_bytes(get_id(), std::ssize(data), local_.catalog_wait_s_));
     local_.counters.buffer_written_bytes += std::ssize(data);
     const auto write_file = [&] { return file_->write(data); };
-    return local_.record_disk_status(request_.is_bulk() ? local_.disk_waits.measure_operation(write_file)
-                                                        : write_file());
+    return record_write_status(request_.is_bulk() ? local_.disk_waits.measure_operation(write_file) : write_file());
   }
 
   Result<FileRecord> finish() override {
     const int64_t size = file_->get_record().size;
     if (size == 0 || size != request_.size.value_or(size)) return reject_size(size);
     FTA_FAULT_POINT(request_.adler32 ? "recall.before_replica_sync" : "write.before_replica_sync");
-    FTA_TRY(local_.record_disk_status(local_.syncs.measure_operation([&] { return file_->finish(); })));
-    const Status status = local_.record_disk_status(local_.store.sync_name(get_id())).and_then([&] {
+    FTA_TRY(record_write_status(local_.syncs.measure_operation([&] { return file_->finish(); })));
+    const Status status = record_write_status(local_.store.sync_name(get_id())).and_then([&] {
       FTA_FAULT_POINT(request_.adler32 ? "recall.after_replica_sync" : "write.after_replica_sync");
       return check_checksum();
     });
@@ -100,6 +99,14 @@ class LocalReplicas::Sink final : public ReplicaSink {
 
  private:
   ReplicaId get_id() const { return request_.key.replica_id; }
+
+  Status record_write_status(const Status& status) {
+    if (!status && status.error().code == ErrorCode::buffer_full) {
+      const int64_t allocated_bytes = local_.table.find(get_id()).value_or(ReplicaInfo{}).used_bytes;
+      local_.table.record_full_disk(std::min(allocated_bytes, 2 * kDirectBufferBytes + kBlockBytes));
+    }
+    return local_.record_disk_status(status);
+  }
 
   tl::unexpected<Error> reject_size(int64_t size) const {
     return make_error(request_.adler32 ? ErrorCode::digest_mismatch : ErrorCode::invalid_argument,

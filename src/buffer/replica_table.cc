@@ -8,6 +8,7 @@ namespace {
 // How long a write waits for readers to finish when nothing else can be evicted.
 constexpr double kReaderWaitS = 1;
 constexpr double kUnlinkRetryDelayS = 1;
+constexpr double kDiskLimitLifetimeS = 600;
 
 bool is_held(const ReplicaInfo& info) {
   return info.reference_count > 0 || info.has_unlink_error ||
@@ -141,7 +142,8 @@ Status ReplicaTable::extend_reservation(ReplicaId replica_id, int64_t size) {
 Status ReplicaTable::allocate_bytes(ReplicaId replica_id, int64_t byte_count, double timeout_s) {
   std::unique_lock lock(mutex_);
   const double started_at_s = get_monotonic_s();
-  while (used_bytes_ + byte_count > ledger_.get_capacity_bytes()) {
+  while (used_bytes_ + byte_count >
+         (evictable_bytes_ + removed_bytes_ > 0 ? get_usable_bytes() : ledger_.get_capacity_bytes())) {
     const double waited_s = get_monotonic_s() - started_at_s;
     if (waited_s > kReaderWaitS && evictable_bytes_ + removed_bytes_ == 0) {
       return make_error(ErrorCode::buffer_full, "the buffer is full: its evictable replicas were pinned or opened");
@@ -161,6 +163,18 @@ void ReplicaTable::mark_complete(ReplicaId replica_id) {
   FTA_CHECK(entry.used_bytes == entry.size);
   entry.is_complete = true;
   ledger_.record_stored_file(entry.space_class, entry.size);
+  disk_limit_bytes_ = std::max(disk_limit_bytes_, used_bytes_);
+}
+
+void ReplicaTable::record_full_disk(int64_t unwritten_bytes) {
+  const std::lock_guard lock(mutex_);
+  disk_limit_bytes_ = std::max<int64_t>(used_bytes_ - unwritten_bytes, 0);
+  disk_limit_expires_at_s_ = get_monotonic_s() + kDiskLimitLifetimeS;
+}
+
+int64_t ReplicaTable::get_usable_bytes() const {
+  const int64_t capacity_bytes = ledger_.get_capacity_bytes();
+  return get_monotonic_s() < disk_limit_expires_at_s_ ? std::min(disk_limit_bytes_, capacity_bytes) : capacity_bytes;
 }
 
 Result<ReplicaKey> ReplicaTable::acquire_reference(ReplicaId replica_id, double timeout_s) {
@@ -218,7 +232,7 @@ void ReplicaTable::erase(ReplicaId replica_id) {
 }
 
 int64_t ReplicaTable::get_unclaimed_free_bytes() const {
-  return ledger_.get_capacity_bytes() - ledger_.get_total_held_bytes() - evictable_bytes_;
+  return get_usable_bytes() - ledger_.get_total_held_bytes() - evictable_bytes_;
 }
 
 bool ReplicaTable::needs_eviction() const {

@@ -70,6 +70,9 @@ class ReplicaTable {
   // Counts `byte_count` reserved bytes as written, once eviction has freed space for them.
   Status allocate_bytes(ReplicaId replica_id, int64_t byte_count, double timeout_s);
   void mark_complete(ReplicaId replica_id);
+  // The file system is full, and has not stored up to `unwritten_bytes` of the allocated bytes. For a while, eviction
+  // treats what it did store as the capacity. Admission does not, because the file system may gain space.
+  void record_full_disk(int64_t unwritten_bytes);
 
   // Keeps a complete replica on the disk until release_reference. Waits for the outcome of its eviction, if one is in
   // progress. Errors: not_on_disk, timeout.
@@ -122,7 +125,8 @@ class ReplicaTable {
   Queue* get_queue(const ReplicaInfo& info);
   void count_replica(const ReplicaInfo& info, int sign);
   void request_copy(Entry& entry);
-  int64_t get_headroom_bytes() const { return ledger_.get_capacity_bytes() / 100; }
+  int64_t get_usable_bytes() const;
+  int64_t get_headroom_bytes() const { return get_usable_bytes() / 100; }
   int64_t get_unclaimed_free_bytes() const;
 
   mutable std::mutex mutex_;
@@ -143,6 +147,8 @@ class ReplicaTable {
   int64_t reference_count_ = 0;
   int64_t in_doubt_count_ = 0;
   int64_t unlink_error_count_ = 0;
+  int64_t disk_limit_bytes_ = 0;  // See record_full_disk.
+  double disk_limit_expires_at_s_ = 0;
 };
 
 }  // namespace fta::buffer
