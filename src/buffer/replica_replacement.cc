@@ -78,7 +78,10 @@ Result<FileRecord> ReplicaReplacement::copy_survivor() {
       [&](const ReadRequest& range) { return router_.open_reader(request_.survivor.node_id, range); });
   return read_all(reader, [&](std::string_view part) { return placed.sink->write(part); })
       .and_then([&] { return placed.sink->finish(); })
-      .or_else([&](const Error& error) { record_failure(placed.location.node_id, error); });
+      .or_else([&](const Error& error) {
+        // The stream is idle for as long as the client is slow, so a timeout says nothing about its node.
+        if (error.code != ErrorCode::timeout) record_failure(placed.location.node_id, error);
+      });
 }
 
 }  // namespace fta::buffer
