@@ -2,6 +2,7 @@
 
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
+#include <spdlog/spdlog.h>
 
 #include "buffer/health_monitor.h"
 #include "buffer/hot_files.h"
@@ -14,6 +15,11 @@
 #include "node/audit_route.h"
 
 namespace fta::buffer {
+namespace {
+
+constexpr double kHangCheckIntervalS = 0.5;
+
+}  // namespace
 
 struct BufferNode::Parts {
   explicit Parts(node::NodeContext& node_context)
@@ -67,6 +73,22 @@ struct BufferNode::Parts {
     });
   }
 
+  // While the node is not ready, the catalog has its files copied and recalled elsewhere, as if it were down.
+  void update_readiness() {
+    local.hang_detector.advance_clock(kHangCheckIntervalS);
+    const catalog::MarkNodeReady operation{context.membership.get_incarnation(), local.hang_detector.is_hung()};
+    const auto is_record_outdated = [&] {
+      const auto list = context.membership.get_nodes();
+      const catalog::NodeInfo* node = find_node(*list, context.membership.get_node_id());
+      return node != nullptr && node->is_ready == operation.is_disk_hung;
+    };
+    // The cached list lags behind the previous call, and each call restarts the repair sweep.
+    if (!is_record_outdated() || !context.membership.refresh_nodes(context.config.settings.catalog_wait_s)) return;
+    if (is_record_outdated() && context.get_catalog().call(operation)) {
+      spdlog::warn("the buffer disk {}", operation.is_disk_hung ? "hangs" : "responds again");
+    }
+  }
+
   void set_gauge(const std::string& name, int64_t value) {
     prometheus::Gauge*& gauge = gauges[name];
     if (gauge == nullptr) {
@@ -118,6 +140,7 @@ struct BufferNode::Parts {
   UploadPool upload_pool{client};
   std::optional<StateFollower> follower;
   std::optional<Repairer> repairer;
+  std::jthread readiness_updater;
 };
 
 BufferNode::BufferNode(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -130,6 +153,9 @@ Result<std::unique_ptr<BufferNode>> BufferNode::start(node::NodeContext& context
   FTA_TRY(reconcile_inventory(context, parts->local));
   parts->follower.emplace(context, parts->local);
   parts->repairer.emplace(context, parts->local, parts->client);
+  parts->readiness_updater = run_periodically(0, [&node = *parts](const std::stop_token& stop) {
+    if (sleep_for(kHangCheckIntervalS, stop)) node.update_readiness();
+  });
   parts->add_routes();
   return std::unique_ptr<BufferNode>(new BufferNode(std::move(parts)));
 }

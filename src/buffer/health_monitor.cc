@@ -46,8 +46,9 @@ HealthMonitor::HealthMonitor(node::NodeContext& context, LocalReplicas& local, c
                     [this](http::Exchange& exchange, const auth::Principal&) -> Status {
                       const ProbeRequest probe = FTA_TRY(exchange.read_json<ProbeRequest>());
                       std::unique_lock lock(mutex_);
-                      const ProbeAnswer answer = detector_.answer_probe(probe, get_monotonic_s());
+                      ProbeAnswer answer = detector_.answer_probe(probe, get_monotonic_s());
                       lock.unlock();
+                      answer.is_disk_hung = local_.hang_detector.is_hung();
                       return exchange.respond_json(answer);
                     });
   context.add_route(
@@ -56,6 +57,9 @@ HealthMonitor::HealthMonitor(node::NodeContext& context, LocalReplicas& local, c
 }
 
 void HealthMonitor::fill_report(catalog::NodeReport& report) const {
+  if (const Status status = local_.check_not_hung(); !status) {
+    report.alarms.push_back(status.error().message + "; the node's replicas do not count until it does");
+  }
   const std::lock_guard lock(mutex_);
   const Verdict& verdict = detector_.get_verdict();
   report.buffer.slowness = static_cast<int64_t>(verdict.cause);

@@ -72,7 +72,7 @@ class LocalReplicas::Sink final : public ReplicaSink {
     FTA_TRY(local_.reserve_with_current_states([&] { return local_.table.extend_reservation(get_id(), size); }));
     FTA_TRY(local_.table.allocate_bytes(get_id(), std::ssize(data), local_.catalog_wait_s_));
     local_.counters.buffer_written_bytes += std::ssize(data);
-    const auto write_file = [&] { return file_->write(data); };
+    const auto write_file = [&] { return local_.hang_detector.watch_operation([&] { return file_->write(data); }); };
     return record_write_status(request_.is_bulk() ? local_.disk_waits.measure_operation(write_file) : write_file());
   }
 
@@ -80,8 +80,11 @@ class LocalReplicas::Sink final : public ReplicaSink {
     const int64_t size = file_->get_record().size;
     if (size == 0 || size != request_.size.value_or(size)) return reject_size(size);
     FTA_FAULT_POINT(request_.adler32 ? "recall.before_replica_sync" : "write.before_replica_sync");
-    FTA_TRY(record_write_status(local_.syncs.measure_operation([&] { return file_->finish(); })));
-    const Status status = record_write_status(local_.store.sync_name(get_id())).and_then([&] {
+    const auto run_sync = [&](const auto& operation) {
+      return record_write_status(local_.hang_detector.watch_operation(operation, size));
+    };
+    FTA_TRY(run_sync([&] { return local_.syncs.measure_operation([&] { return file_->finish(); }); }));
+    const Status status = run_sync([&] { return local_.store.sync_name(get_id()); }).and_then([&] {
       FTA_FAULT_POINT(request_.adler32 ? "recall.after_replica_sync" : "write.after_replica_sync");
       return check_checksum();
     });
@@ -146,7 +149,11 @@ class LocalReplicas::Reader final : public ReplicaReader {
   }
 
   Result<std::string_view> read() override {
-    const auto read_file = [&] { return file_->read().or_else([&](const Error&) { request_verification(); }); };
+    const auto read_file = [&] {
+      return local_.hang_detector.watch_operation([&] { return file_->read(); }).or_else([&](const Error&) {
+        request_verification();
+      });
+    };
     const std::string_view part =
         FTA_TRY(request_.length >= kMinBulkBytes ? local_.disk_waits.measure_operation(read_file) : read_file());
     local_.counters.buffer_read_bytes += std::ssize(part);
@@ -178,6 +185,7 @@ Result<std::unique_ptr<ReplicaSink>> LocalReplicas::open_sink(const SinkRequest&
   if (size <= 0 || request.key.replica_id.value <= 0 || request.key.file_id.value <= 0) {
     return make_error(ErrorCode::invalid_argument, "size, replica_id and file_id of a replica must be positive");
   }
+  FTA_TRY(check_not_hung());
   FTA_TRY(get_disk_status());
   FTA_TRY(reserve_with_current_states([&] { return table.reserve_replica(request.key, request.space_class, size); }));
   return std::make_unique<Sink>(*this, request, should_abandon);
@@ -193,6 +201,7 @@ Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_partial_reader(const 
 
 Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_reader(const ReadRequest& request,
                                                                   const AbandonCheck& should_abandon) {
+  FTA_TRY(check_not_hung());
   if (request.is_partial) return open_partial_reader(request);
   const ReplicaKey key = FTA_TRY(table.acquire_reference(request.replica_id, catalog_wait_s_));
   auto reader = std::make_unique<Reader>(*this, request, should_abandon);
@@ -206,7 +215,9 @@ Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_reader(const ReadRequ
 }
 
 Result<ReplicaFileReader> LocalReplicas::open_file(ReplicaId replica_id, const FileRecord& file) const {
-  Result<ReplicaFileReader> reader = store.open_file({replica_id, file.file_id});
+  Result<ReplicaFileReader> reader = hang_detector.watch_operation([&] {
+    return store.open_file({replica_id, file.file_id});
+  });
   if (!reader && reader.error().code == ErrorCode::not_found) {
     return make_error(ErrorCode::corrupt, "the file of replica {} of file {} is missing", replica_id, file.file_id);
   }
@@ -218,8 +229,11 @@ Result<ReplicaFileReader> LocalReplicas::open_file(ReplicaId replica_id, const F
 }
 
 Status LocalReplicas::remove_replica_file(const ReplicaInfo& replica) {
-  if (replica.is_lost) FTA_TRY(store.quarantine_file(replica.key));
-  return remove_file(store.get_path(replica.key));
+  const auto unlink_file = [&]() -> Status {
+    if (replica.is_lost) FTA_TRY(store.quarantine_file(replica.key));
+    return remove_file(store.get_path(replica.key));
+  };
+  return hang_detector.watch_operation(unlink_file, replica.size);
 }
 
 // One read per tape copy, or a user's read of a recalled file, is the usual life of a replica. Caching those costs CPU
@@ -249,6 +263,12 @@ std::optional<catalog::ReplicaRecord> LocalReplicas::take_suspect() {
   return suspects_.extract(suspects_.begin()).mapped();
 }
 
+Status LocalReplicas::check_not_hung() const {
+  if (!hang_detector.is_hung()) return {};
+  return make_error(ErrorCode::unavailable, "the buffer disk hangs: an operation has not returned for over {} s",
+                    HangDetector::kTimeoutS);
+}
+
 Status LocalReplicas::get_disk_status() const {
   const std::lock_guard lock(mutex_);
   return disk_status_;
@@ -264,7 +284,8 @@ Status LocalReplicas::record_disk_status(Status status) {
 }
 
 bool LocalReplicas::sync_test_write() {
-  return record_disk_status(syncs.measure_operation([&] { return store.probe_disk(); })).has_value();
+  const auto write_block = [&] { return hang_detector.watch_operation([&] { return store.probe_disk(); }); };
+  return record_disk_status(syncs.measure_operation(write_block)).has_value();
 }
 
 void LocalReplicas::probe_disk() {

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <map>
 
+#include "buffer/hang_detector.h"
 #include "buffer/poll_trigger.h"
 #include "buffer/replica_sink.h"
 #include "buffer/replica_store.h"
@@ -54,6 +55,9 @@ class LocalReplicas {
   void add_suspect(const catalog::ReplicaRecord& replica);
   std::optional<catalog::ReplicaRecord> take_suspect();
 
+  // Fails with `unavailable` while the disk hangs, as open_sink and open_reader then do.
+  Status check_not_hung() const;
+
   // The error of a failed write refuses new reservations until probe_disk succeeds.
   Status get_disk_status() const;
   void probe_disk();
@@ -69,6 +73,7 @@ class LocalReplicas {
   BufferCounters counters;
   WaitMeter disk_waits;  // Of the reads and writes of large transfers.
   WaitMeter syncs;
+  mutable HangDetector hang_detector;
 
  private:
   class Sink;

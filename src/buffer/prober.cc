@@ -180,13 +180,14 @@ void Prober::send_probe(const std::string& url, const ProbeRequest& request, dou
   if (answer && answer->requested_test != TransferTest::none && !std::exchange(peer.is_testing, true)) {
     tasks_.start_task(std::bind_front(&Prober::test_transfers, this, url, answer->requested_test));
   }
-  if (response) {
+  const bool is_disk_hung = answer && answer->is_disk_hung;
+  if (response && !is_disk_hung) {
     peer.is_unreachable = false;
     probed_.notify_all();
-  } else if (peer.received_at_s < started_at_s + timeout_s / 2) {
+  } else if (is_disk_hung || peer.received_at_s < started_at_s + timeout_s / 2) {
     for (StreamWatch* watch : peer.watches) {
       if (!watch->is_blocked()) continue;
-      set_unreachable(url, peer, response.error());
+      set_unreachable(url, peer, response ? Error{ErrorCode::unavailable, "its disk hangs"} : response.error());
       watch->stop_.request_stop();
     }
   }

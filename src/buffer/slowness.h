@@ -50,7 +50,8 @@ BOOST_DEFINE_ENUM_CLASS(TransferTest, none, alone, with_control)
 struct ProbeAnswer {
   NodeMeasures measures;
   TransferTest requested_test = TransferTest::none;
-  FTA_FIELDS(ProbeAnswer, measures, requested_test)
+  bool is_disk_hung = false;  // The prober treats the node like one that does not answer.
+  FTA_FIELDS(ProbeAnswer, measures, requested_test, is_disk_hung)
 };
 
 // The node's own totals since its start.

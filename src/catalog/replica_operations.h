@@ -93,10 +93,13 @@ struct ReportLostReplicas {
 };
 
 // The inventory is reconciled, so this node's replicas count again (R8). Copies that are needed arrive as notices.
+// With is_disk_hung they stop counting instead. An abandoned attempt can commit late, so the node repeats the call
+// whenever the node list disagrees with its disk.
 struct MarkNodeReady {
   FTA_OPERATION(mark_node_ready, single, Empty)
   Incarnation incarnation;
-  FTA_FIELDS(MarkNodeReady, incarnation)
+  bool is_disk_hung = false;
+  FTA_FIELDS(MarkNodeReady, incarnation, is_disk_hung)
 };
 
 // Records a synced and verified replica that a recall or a copy brought to this node, finishes the recall job and

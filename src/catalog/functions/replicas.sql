@@ -138,7 +138,8 @@ END $$;
 CREATE FUNCTION mark_node_ready(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE node int;
 BEGIN
-  UPDATE nodes SET is_ready = true WHERE incarnation = (request->>'incarnation')::bigint RETURNING node_id INTO node;
+  UPDATE nodes SET is_ready = NOT request @> '{"is_disk_hung": true}'
+  WHERE incarnation = (request->>'incarnation')::bigint RETURNING node_id INTO node;
   IF NOT FOUND THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM start_repair(node);
   RETURN '{}';
