@@ -7,6 +7,7 @@
 #include "buffer/health_monitor.h"
 #include "buffer/hot_files.h"
 #include "buffer/inventory.h"
+#include "buffer/pin_balancer.h"
 #include "buffer/repairer.h"
 #include "buffer/replica_routes.h"
 #include "buffer/state_follower.h"
@@ -18,6 +19,7 @@ namespace fta::buffer {
 namespace {
 
 constexpr double kHangCheckIntervalS = 0.5;
+constexpr double kPinTransferIntervalS = 1;
 
 }  // namespace
 
@@ -141,6 +143,7 @@ struct BufferNode::Parts {
   std::optional<StateFollower> follower;
   std::optional<Repairer> repairer;
   std::jthread readiness_updater;
+  std::jthread pin_balancer;
 };
 
 BufferNode::BufferNode(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -155,6 +158,11 @@ Result<std::unique_ptr<BufferNode>> BufferNode::start(node::NodeContext& context
   parts->repairer.emplace(context, parts->local, parts->client);
   parts->readiness_updater = run_periodically(0, [&node = *parts](const std::stop_token& stop) {
     if (sleep_for(kHangCheckIntervalS, stop)) node.update_readiness();
+  });
+  parts->pin_balancer = run_periodically(kPinTransferIntervalS, [&node = *parts](const std::stop_token& stop) {
+    if (const Status status = transfer_excess_pins(node.local, node.client.get_router(), stop); !status) {
+      spdlog::warn("retrying to pass pins to other nodes after: {}", status.error().message);
+    }
   });
   parts->add_routes();
   return std::unique_ptr<BufferNode>(new BufferNode(std::move(parts)));

@@ -41,6 +41,8 @@ ReplicaTable::Queue* ReplicaTable::get_queue(const ReplicaInfo& info) {
       return &uploading_;
     case ReplicaState::eviction_requested:
       return &eviction_requested_;
+    case ReplicaState::recall:
+      return &pinned_;
     case ReplicaState::spare:
       return &spare_;
     case ReplicaState::cached:
@@ -58,6 +60,7 @@ void ReplicaTable::count_replica(const ReplicaInfo& info, int sign) {
   reference_count_ += sign * info.reference_count;
   if (get_queue(info) == &cached_[get_segment(info)]) cached_bytes_[get_segment(info)] += sign * info.size;
   if (is_in_doubt(info.state)) in_doubt_count_ += sign;
+  if (info.state == ReplicaState::recall) pinned_bytes_ += sign * info.size;
   if (info.has_unlink_error) unlink_error_count_ += sign;
   if (!is_held(info)) (info.state == ReplicaState::removed ? removed_bytes_ : evictable_bytes_) += sign * info.size;
 }
@@ -312,6 +315,20 @@ std::vector<ReplicaKey> ReplicaTable::take_replicas_in_doubt(double interval_s, 
     in_doubt_.splice(in_doubt_.end(), in_doubt_, in_doubt_.begin());
   }
   return keys;
+}
+
+int64_t ReplicaTable::get_excess_pinned_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return pinned_bytes_ - ledger_.get_limit_bytes(SpaceClass::recall);
+}
+
+std::vector<ReplicaInfo> ReplicaTable::take_pinned_replicas(size_t limit) {
+  const std::lock_guard lock(mutex_);
+  std::vector<ReplicaInfo> replicas;
+  auto first = pinned_.end();
+  while (first != pinned_.begin() && replicas.size() < limit) replicas.push_back(*--first);
+  if (first != pinned_.begin()) pinned_.splice(pinned_.begin(), pinned_, first, pinned_.end());
+  return replicas;
 }
 
 void ReplicaTable::request_copy(Entry& entry) {

@@ -101,6 +101,10 @@ class ReplicaTable {
   std::vector<ReplicaKey> list_stale_uploads(double timeout_s, size_t limit) const;
   // Up to `limit` idle replicas that are in doubt, each at most once in `interval_s`.
   std::vector<ReplicaKey> take_replicas_in_doubt(double interval_s, size_t limit);
+  // By how much the pinned replicas exceed the limit of the recall class. Negative if they are within it.
+  int64_t get_excess_pinned_bytes() const;
+  // Up to `limit` idle pinned replicas, the most recently pinned first. The next call continues after them.
+  std::vector<ReplicaInfo> take_pinned_replicas(size_t limit);
   // Waits for a replica whose needs_copy has been set. Returns nothing if `stop` is requested.
   std::optional<ReplicaId> take_copy_request(const std::stop_token& stop);
   void repeat_copy_request(ReplicaId replica_id);
@@ -137,11 +141,12 @@ class ReplicaTable {
   SpaceLedger ledger_;
   std::unordered_map<ReplicaId, Entry> entries_;
   // The unreferenced, unclaimed replicas in each state, oldest first.
-  Queue uploading_, eviction_requested_, spare_, removed_, unlink_failed_, in_doubt_;
+  Queue uploading_, pinned_, eviction_requested_, spare_, removed_, unlink_failed_, in_doubt_;
   std::array<Queue, kCacheSegmentCount> cached_;
   SegmentBytes cached_bytes_{};
   std::deque<ReplicaId> copy_requests_;
   int64_t used_bytes_ = 0;
+  int64_t pinned_bytes_ = 0;
   int64_t evictable_bytes_ = 0;  // Not held, and not removed.
   int64_t removed_bytes_ = 0;    // Not held, and removed.
   int64_t reference_count_ = 0;

@@ -129,7 +129,9 @@ struct RequestReplicaEviction {
   FTA_OPERATION(request_replica_eviction, single, Empty)
   Incarnation incarnation;
   FileId file_id;
-  FTA_FIELDS(RequestReplicaEviction, incarnation, file_id)
+  // The node that is to hold the pin. If it is set, nothing changes unless that node has a replica of a pinned file.
+  std::optional<NodeId> successor_id;
+  FTA_FIELDS(RequestReplicaEviction, incarnation, file_id, successor_id)
 };
 
 }  // namespace fta::catalog

@@ -103,7 +103,11 @@ BEGIN
   UPDATE stage_files
   SET state = 'completed', finished_at_s = get_time(), pin_expires_at_s = service_time_s + pin_lifetime_s
   WHERE file_id = ANY (file_ids) AND state = 'submitted' AND user_name = owner;
-  UPDATE replicas SET is_eviction_requested = false WHERE file_id = ANY (file_ids) AND is_eviction_requested;
+  -- A file with a replica that stays keeps its requests, or its pin would return to a node that has passed it on.
+  UPDATE replicas SET is_eviction_requested = false
+  WHERE file_id = ANY (file_ids) AND is_eviction_requested
+        AND (SELECT bool_and(is_eviction_requested OR NOT is_available) FROM located_replicas other
+             WHERE other.file_id = replicas.file_id);
 END $$;
 
 -- The step of reconcile_locked_files for files on disk. Unless they were just recalled, it leaves them to grant_pins,

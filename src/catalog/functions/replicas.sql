@@ -243,11 +243,17 @@ CREATE FUNCTION request_replica_eviction(request jsonb) RETURNS jsonb LANGUAGE p
 DECLARE
   node int := lock_incarnation(request);
   id bigint := request->>'file_id';
+  successor int := request->>'successor_id';
 BEGIN
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   PERFORM lock_files(ARRAY[id]);
+  IF successor IS NOT NULL THEN
+    PERFORM FROM located_replicas WHERE has_key(file_id, id) AND bypass_index(node_id) = successor AND is_available
+                                        AND (SELECT is_pinned FROM file_states WHERE has_key(file_id, id));
+    IF NOT FOUND THEN RETURN '{}'; END IF;
+  END IF;
   -- The pin passes to a replica without a request. Another draining node keeps its own, or it would get the pin back.
-  UPDATE replicas SET is_eviction_requested = (node_id = node)
+  UPDATE replicas SET is_eviction_requested = coalesce(node_id <> successor, node_id = node)
   WHERE has_key(file_id, id)
         AND (bypass_index(node_id) = node OR NOT (SELECT is_draining FROM nodes WHERE node_id = replicas.node_id));
   PERFORM notify_replicas(ARRAY[id]);
