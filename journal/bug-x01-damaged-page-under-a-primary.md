@@ -28,3 +28,6 @@ These are medians for one backend and a table of 20,000 pages with 16 MiB of sha
 A damaged standby whose replay needs the page stops confirming commits until it is cloned.
 
 **Test:** `tests/system/test_page_guard.py`, `src/page_guard/page_table_test.cc`, and `campaign.py --damage-seeds`. On 36844ca the stale page gave 404.
+
+The script that first showed this bug no longer runs to its end. It requests a switchover to the first member that does not lead. That is now the damaged
+member, which has stepped down and is being cloned, so the command is refused.
