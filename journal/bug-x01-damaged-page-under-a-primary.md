@@ -31,3 +31,7 @@ A damaged standby whose replay needs the page stops confirming commits until it 
 
 The script that first showed this bug no longer runs to its end. It requests a switchover to the first member that does not lead. That is now the damaged
 member, which has stepped down and is being cloned, so the command is refused.
+
+Damage seed 9501 then failed once as `not_repaired`. The damaged former primary was rewound, and its replay failed on the page 16 times before the rule for
+stalls replaced it. A copy that is known to be damaged is now discarded before each start or rewind, if the other members allow that
+(`test_standby_that_cannot_start_with_its_damage_is_cloned_without_a_stall`).

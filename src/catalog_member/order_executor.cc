@@ -288,6 +288,7 @@ Status OrderExecutor::follow_primary() {
       FTA_TRY(postgresql_.end_change());
       FTA_TRY(take_replication_slot(*connection, postgresql_.get_slot_name()));  // A change of members can drop it.
     }
+    FTA_TRY(discard_damaged_copy(primary));  // Its replay can need the damaged page.
     FTA_TRY(finish_copy(primary));
     FTA_TRY(fence_server());
     // The primary can have been elected again meanwhile, and the election then gives a new order.
@@ -310,15 +311,19 @@ Status OrderExecutor::follow_primary() {
   };
   update_target();
   return monitor_server([&]() -> Result<bool> {
-    if (callbacks_.should_replace_copy(primary.name, 0) && !is_order_obsolete()) {
-      spdlog::warn("discarding the damaged data, to clone {}", primary.name);
-      FTA_TRY(abandon_whole_copy());
-      return make_error(ErrorCode::unavailable, "the damaged data was discarded");
-    }
+    FTA_TRY(discard_damaged_copy(primary));
     if (state_.server.position < target) return false;
     update_target();
     return true;
   });
+}
+
+// Fails if it has discarded the copy, so that the order starts again.
+Status OrderExecutor::discard_damaged_copy(const NodeConfig& primary) {
+  if (!callbacks_.should_replace_copy(primary.name, 0) || is_order_obsolete()) return {};
+  spdlog::warn("discarding the damaged data, to clone {}", primary.name);
+  FTA_TRY(abandon_whole_copy());
+  return make_error(ErrorCode::unavailable, "the damaged data was discarded");
 }
 
 // After a failure the member is empty, and is cloned.

@@ -64,6 +64,7 @@ class OrderExecutor {
   Status abandon_copy(WalPosition confirmed_bound);
   Status protect_commits(const WalPosition& confirmed_bound);
   Status abandon_whole_copy();
+  Status discard_damaged_copy(const NodeConfig& primary);
   Status recover_from_stall();
   // The count outlasts the supervisor, which can restart more often than a rebuild becomes due.
   void load_failed_start_count();

@@ -232,7 +232,7 @@ MemberState Supervisor::get_member_state() {
 }
 
 bool Supervisor::should_replace_copy(const std::string& primary, int stall_count) {
-  if (verifier_.get_state().damage.empty() && stall_count < kRebuildStallCount) return false;
+  if (!verifier_.is_copy_damaged() && stall_count < kRebuildStallCount) return false;
   return can_discard_copy(node_.name, stall_count, primary, members_.get_states());
 }
 

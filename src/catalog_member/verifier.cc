@@ -49,6 +49,14 @@ VerificationState Verifier::get_state() const {
   return state;
 }
 
+bool Verifier::is_copy_damaged() const {
+  const std::lock_guard lock(mutex_);
+  if (state_.damage.empty()) return false;
+  if (is_origin_known_) return true;
+  const CopyOrigin record = read_copy_origin(options_.data_directory);
+  return record.owner.empty() && !record.origin.empty();
+}
+
 void Verifier::set_situation(CopyStatus copy_status, bool is_primary, bool has_primary) {
   const std::lock_guard lock(mutex_);
   if (copy_status != CopyStatus::comparable) periodic_pass_stop_.request_stop();

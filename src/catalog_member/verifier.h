@@ -28,6 +28,8 @@ class Verifier {
   explicit Verifier(VerifierOptions options);
 
   VerificationState get_state() const;
+  // Unlike get_state, this also covers a rewound copy whose server has not opened yet.
+  bool is_copy_damaged() const;
 
   // Without a primary, nothing else uses the members, and a pass takes all cores.
   void set_situation(CopyStatus copy_status, bool is_primary, bool has_primary);

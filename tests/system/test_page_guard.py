@@ -150,6 +150,19 @@ def test_pages_stay_guarded_after_a_restart_of_postgresql(sole_member):
         member.query("TABLE public.probe")
 
 
+def test_standby_that_cannot_start_with_its_damage_is_cloned_without_a_stall(catalog):
+    name = catalog.get_roles()[2]
+    member = catalog.get_member(name)
+    catalog.write_checkpoints(name)
+    postmaster_pid = int((member.postgresql_directory / "postmaster.pid").read_text().split()[0])
+    Page(member.find_relation_path("public.probe"), 0).truncate_file()
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(postmaster_pid, signal.SIGKILL)
+    check_only_member_is_cloned(catalog, name)
+    assert "discarding the damaged data" in catalog.read_log(name)
+    catalog.check_recovery()
+
+
 def take_base_backup(member):
     return subprocess.run(
         [POSTGRESQL_BIN_DIRECTORY / "pg_basebackup", "--target=blackhole", "--wal-method=none", "--checkpoint=fast",
