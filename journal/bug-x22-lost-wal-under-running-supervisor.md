@@ -25,3 +25,6 @@ They now pause the primary's WAL senders instead.
 **Tests.** `tests/system/test_member_wal_loss.py`; `OnlyAnIncompleteRecordMayRemainBeforeTheFlushedPosition`; the checker's fault
 `zeroed_wal_catalog`; the simulation's fault "damaged WAL", which detects the mutations `stay_caught_up_after_wal_loss`,
 `trust_crashed_server` and `ignore_shorter_wal`.
+
+The checker's fault has not shown the loss on 36844ca in three short runs, so it is no evidence for the fix. In one, a checkpoint seems to have
+followed the damage. With five members it kills three standbys, and leaves no majority that could elect.
