@@ -193,7 +193,7 @@ Status require_disk_copy(const Call& call, const catalog::Entry& entry) {
     // The node returns, or the repair sweep recalls the file, without a request of the caller's.
     const catalog::LookUpEntry lookup{.file_id = entry.file_id, .include_details = true};
     if (FTA_TRY(call.gateway.get_catalog().call(lookup)).is_pinned) {
-      return make_error(ErrorCode::unavailable, "{} is pinned, but the node with its disk copy is down", call.path);
+      return make_error(ErrorCode::unavailable, "{} is pinned, but its disk copy is lost or offline", call.path);
     }
     return make_error(code, "{} is not on disk, and recalling it needs storage.stage", call.path);
   }

@@ -131,6 +131,12 @@ BEGIN
           FROM tapes WHERE tape_id = id);
 END $$;
 
+-- The possible owners of a file's recall job. A pinned file needs no further pin, so its owner is a name that has no
+-- pins and is never blocked.
+CREATE VIEW recall_owners AS
+SELECT file_id, request_id, CASE state WHEN 'completed' THEN user_name || ' (pinned files)' ELSE user_name END user_name
+FROM stage_files;
+
 -- Creates the recall job of each file that has a tape copy, or brings its user and its copy up to date. With
 -- is_rerouting a job leaves its copy for an equally good one that can be read.
 CREATE FUNCTION queue_recalls(file_ids bigint[], is_rerouting boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
@@ -150,7 +156,7 @@ BEGIN
                                          WHEN has_copies_of_class(file_id) THEN migration_file_count
                                          ELSE repack_file_count END),
          (SELECT array_agg(DISTINCT user_name)
-          FROM (SELECT user_name FROM stage_files WHERE file_id = files.file_id
+          FROM (SELECT user_name FROM recall_owners WHERE file_id = files.file_id
                 UNION ALL SELECT '' WHERE serves_other_tape) users
           HAVING min(user_name) <> max(user_name))
   FROM files CROSS JOIN LATERAL (
@@ -176,8 +182,8 @@ BEGIN
   -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
   LEFT JOIN LATERAL (
     SELECT user_name, request.*
-    FROM stage_files, LATERAL (SELECT file_count, created_at_s FROM stage_requests
-                               WHERE request_id = stage_files.request_id OFFSET 0) request
+    FROM recall_owners, LATERAL (SELECT file_count, created_at_s FROM stage_requests
+                                 WHERE request_id = recall_owners.request_id OFFSET 0) request
     WHERE file_id = files.file_id AND NOT (serves_other_tape AND user_name = ANY (blocked_users))
     ORDER BY user_name = ANY (blocked_users), file_count, created_at_s DESC LIMIT 1) owner ON true
   WHERE file_id = ANY (file_ids)
