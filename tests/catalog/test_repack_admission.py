@@ -72,6 +72,7 @@ def test_stalled_pool_holds_no_buffer_space_and_resumes(catalog):
     assert list_replica_states(catalog) == ["repack_queued"]
     apply_decisions(catalog, stalled_pool_ids=[2])
     assert (list_replica_states(catalog), list_recall_users(catalog)) == (["cached"], [])
+    assert [wait["code"] for wait in catalog.require("explain_file", path="/1")] == ["no_drive"]
     catalog.stage("/1")
     assert list_recall_users(catalog) == ["user"]
     assert catalog.evict_all() == ["removed"]

@@ -86,6 +86,10 @@ BEGIN
              explain_archive_job(archive_jobs) reason
       FROM archive_jobs WHERE file_id = id
       UNION ALL SELECT 'recall', created_at_s, explain_recall_job(recall_jobs) FROM recall_jobs WHERE file_id = id
+      UNION ALL SELECT 'rewrite', get_time(), describe_wait(
+        'no_drive', 'pool %s has no writable tape in a library with a usable drive; see `fta drive ls`', name)
+      FROM pools WHERE pool_id = ANY (list_stalled_pools())
+                       AND (SELECT true FROM deferred_rewrites WHERE pool_id = pools.pool_id AND file_id = id)
       UNION ALL SELECT 'pin', (SELECT created_at_s FROM stage_requests WHERE request_id = stage_files.request_id),
       describe_wait(
         'no_pin_budget',
