@@ -110,3 +110,16 @@ def test_full_pool_reclaims_a_tape_with_sole_copies_and_an_unreadable_label(clus
     wait_until(lambda: get_tape_column(cluster, tape, "has_salvageable_data"), description="the report of the label")
     with known_bugs.check_promise():
         check_reclaim(cluster, contents, ["/data/5"], 10)
+
+
+@known_bugs.expect_failure("X82: small files wait behind queued files that are too large for the free tapes")
+@pytest.mark.settings(**ONE_POOL, tapes=2, tape_capacity_bytes=400_000, reclaim_deadline_s=10)
+def test_large_file_leaves_the_last_large_tape_to_repack_and_delays_no_small_file(cluster):
+    cluster.run_fta("tape", "add", "--library", "library-0", "--count", "20", "--capacity", "100kB")
+    contents = write_archived_files(cluster, "/data", [120_000] * 3)
+    cluster.write_file("/large", bytes(300_000))
+    wait_until(lambda: cluster.list_alarm_sources("no tape for new files"))
+    check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
+    cluster.write_file("/small", bytes(1000))
+    with known_bugs.check_promise():
+        cluster.wait_until_archived(["/small"], 10)
