@@ -16,6 +16,21 @@ namespace {
 constexpr int kUsageExitStatus = 2;
 constexpr int kRetryableExitStatus = 75;  // EX_TEMPFAIL.
 
+// Throws a usage error for an empty value, as from an unset shell variable. Commands would treat it as absent, and
+// CLI11 would give `--NAME=` the next argument as its value.
+void reject_empty_values(const std::vector<std::string>& arguments) {
+  const auto options_end = std::ranges::find(arguments, "--");
+  for (auto argument = arguments.begin(); argument != arguments.end(); ++argument) {
+    if (argument < options_end && argument->starts_with("--") && argument->find('=') == argument->size() - 1) {
+      throw CLI::ValidationError(escape_lines_for_terminal(*argument), "the value is empty");
+    }
+    if (!argument->empty()) continue;
+    throw CLI::ValidationError(fmt::format("argument {}, after {:?}", argument - arguments.begin() + 1,
+                                           argument == arguments.begin() ? "fta" : argument[-1]),
+                               "the value is empty");
+  }
+}
+
 // The `cluster` commands declare their own --dir and --json, so options before the word move behind the command.
 std::vector<std::string> reorder_arguments(std::vector<std::string> arguments) {
   auto command = arguments.begin();
@@ -53,7 +68,9 @@ int run_command_line(int argument_count, const char* const* arguments) {
   launcher::add_cluster_commands(*app.footer(""), cluster_outcome);
   app.footer(footer);
   try {
-    app.parse(reorder_arguments({arguments + 1, arguments + argument_count}));
+    const std::vector<std::string> argument_list(arguments + 1, arguments + argument_count);
+    reject_empty_values(argument_list);
+    app.parse(reorder_arguments(argument_list));
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
   } catch (const std::system_error& error) {  // fmt::print could not write.

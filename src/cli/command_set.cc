@@ -20,10 +20,7 @@ std::string get_environment(const char* name) {
 }  // namespace
 
 CommandSet::CommandSet(CLI::App& app) {
-  // An empty value, as from an unset shell variable, would select the cluster of FTA_ENDPOINT.
-  app.add_option("--dir", directory_, "The directory of a cluster on this machine")
-      ->type_name("DIR")
-      ->check(reject_empty_value);
+  app.add_option("--dir", directory_, "The directory of a cluster on this machine")->type_name("DIR");
   app.add_flag("--json", is_json_, "Print JSON");
   app.add_option("--timeout", timeout_s_, "How long to retry and to wait, such as 30s or 2h")
       ->transform(make_unit_parser("timeout_s"))
@@ -77,8 +74,6 @@ Result<client::ClientOptions> CommandSet::find_cluster() const {
   }
   return options;
 }
-
-std::string reject_empty_value(const std::string& value) { return value.empty() ? "the value is empty" : ""; }
 
 CLI::Validator make_path_normalizer() {
   return {[](std::string& path) -> std::string {

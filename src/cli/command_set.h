@@ -49,7 +49,4 @@ void add_credential_commands(CLI::App& app, CommandSet& commands);
 void add_operator_commands(CLI::App& app, CommandSet& commands);
 void add_media_commands(CLI::App& app, CommandSet& commands);  // Extends the groups `class` and `tape`.
 
-// A CLI11 check for an option whose empty value would otherwise count as absent.
-std::string reject_empty_value(const std::string& value);
-
 }  // namespace fta::cli

@@ -23,8 +23,7 @@ void add_selection(CLI::App& command, PathSelection& selection) {
   command.add_option("PATH", selection.paths, "Files and directories in the archive")
       ->transform(make_path_normalizer());
   command.add_option("--from-file", selection.list_file, "A file with one path on each line; - is standard input")
-      ->type_name("LIST")
-      ->check(reject_empty_value);
+      ->type_name("LIST");
   command.parse_complete_callback([&command, &selection] {
     const CLI::Option* request = command.get_option_no_throw("--request");
     if (selection.paths.empty() && selection.list_file.empty() && (request == nullptr || request->empty())) {
@@ -111,15 +110,13 @@ void add_stage_commands(CLI::App& app, CommandSet& commands) {
   stage.add_flag("--no-wait", options.returns_at_once, "Print the request id and return");
   stage.add_option("--request", options.request_id, "Wait for an earlier request")
       ->type_name("ID")
-      ->check(reject_empty_value)
       ->excludes("PATH", "--from-file");
 
   CLI::App& release = commands.add_command(app, "release", "Drop your pins on files, and evict them from disk",
                                            [&](const Session& session) { return release_files(session, options); });
   add_selection(release, options);
   release.add_option("--request", options.request_id, "Only drop this request's pins; without paths, end the request")
-      ->type_name("ID")
-      ->check(reject_empty_value);
+      ->type_name("ID");
   commands.add_command(app, "requests", "List your stage requests with waiting or pinned files",
                        [](const Session& session) {
                          return session.print_rows(session.client.call<catalog::ListStageRequests::Response>(

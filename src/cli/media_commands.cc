@@ -107,8 +107,7 @@ void add_media_commands(CLI::App& app, CommandSet& commands) {
                            [&](const Session& session) { return recover_deleted_files(session, options); });
   deleted_files.add_option("DELETE_ID", options.delete_ids, "From `fta deletes`")->required();
   deleted_files.add_option("--extract", options.output_directory, "Write the files below this directory")
-      ->type_name("DIR")
-      ->check(reject_empty_value);
+      ->type_name("DIR");
 }
 
 }  // namespace fta::cli

@@ -77,9 +77,7 @@ void add_tape_commands(CLI::App& tape, CommandSet& commands) {
                                               [&] { return mark_as_local(dump_tape(options, commands.is_json())); });
   dump.add_option("TAPE_FILE", options.tape_file, "LIBRARY_DIRECTORY/NAME.tape")->required();
   dump.add_option("PATH", options.paths, "Only these files and directories")->transform(make_path_normalizer());
-  dump.add_option("--extract", options.output_directory, "Write the files below this directory")
-      ->type_name("DIR")
-      ->check(reject_empty_value);
+  dump.add_option("--extract", options.output_directory, "Write the files below this directory")->type_name("DIR");
 }
 
 // Returns the number of files that the request had.
