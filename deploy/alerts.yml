@@ -3,8 +3,14 @@
 groups:
   - name: fta
     rules:
+      # The jobs that have ever reported a cluster's status, for as long as Prometheus scrapes them.
+      - record: job:fta_status:expected
+        expr: >
+          group by (job) (fta_cluster_buffer_capacity_bytes)
+          or group by (job) (last_over_time(job:fta_status:expected[1d]) and on (job) up)
+
       - alert: FtaStatusUnavailable
-        expr: absent(fta_cluster_buffer_capacity_bytes)
+        expr: (job:fta_status:expected unless on (job) fta_cluster_buffer_capacity_bytes) or absent(job:fta_status:expected)
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "No buffer node reports the cluster's status."}
@@ -16,8 +22,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of the buffer is available to uploads."}
 
+      # The fill rate is the lower of two. The available space also falls when a node drains or dies, and the demand, in
+      # which an unarchived file has two replicas, also rises when a pinned file is pinned again.
+      - record: instance:fta_buffer_demand_bytes:deriv30m
+        expr: 2 * deriv(fta_cluster_unarchived_bytes[30m]) + deriv(fta_cluster_pinned_bytes[30m])
+
+      - record: instance:fta_buffer_fill_bytes:deriv30m
+        expr: >
+          -deriv(fta_cluster_buffer_available_bytes[30m]) < instance:fta_buffer_demand_bytes:deriv30m
+          or instance:fta_buffer_demand_bytes:deriv30m
+
       - record: job:fta_buffer_time_until_full:seconds
-        expr: min by (job) (fta_cluster_buffer_available_bytes / (-deriv(fta_cluster_buffer_available_bytes[30m]) > 0))
+        expr: min by (job) (fta_cluster_buffer_available_bytes / (instance:fta_buffer_fill_bytes:deriv30m > 0))
 
       - alert: FtaBufferFullSoon
         expr: job:fta_buffer_time_until_full:seconds < 8 * 3600

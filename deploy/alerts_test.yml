@@ -6,6 +6,8 @@ tests:
     input_series:
       - {series: 'fta_cluster_buffer_capacity_bytes{job="bad"}', values: 1000x60}
       - {series: 'fta_cluster_buffer_available_bytes{job="bad"}', values: 160-1x60}
+      - {series: 'fta_cluster_unarchived_bytes{job="bad"}', values: 400+0.5x60}
+      - {series: 'fta_cluster_pinned_bytes{job="bad"}', values: 0x60}
       - {series: 'fta_cluster_buffer_capacity_bytes{job="good"}', values: 1000x60}
       - {series: 'fta_cluster_buffer_available_bytes{job="good"}', values: 500+1x60}
     alert_rule_test:
@@ -89,3 +91,43 @@ tests:
         exp_alerts:
           - exp_labels: {job: bad, node: backup-0, severity: warning}
             exp_annotations: {summary: "Backup node backup-0 has no recent base backup of the catalog."}
+
+  - name: outage of one cluster of two
+    interval: 1m
+    input_series:
+      - {series: 'fta_cluster_buffer_capacity_bytes{job="bad"}', values: 1000x10}
+      - {series: 'up{job="bad"}', values: 1x10 0x3000}
+      - {series: 'fta_cluster_buffer_capacity_bytes{job="good"}', values: 1000x3000}
+      - {series: 'up{job="good"}', values: 1x3000}
+      - {series: 'fta_cluster_buffer_capacity_bytes{job="removed"}', values: 1000x10}
+      - {series: 'up{job="removed"}', values: 1x10}
+      - {series: 'up{job="unrelated"}', values: 0x3000}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: FtaStatusUnavailable
+        exp_alerts: &outage
+          - exp_labels: {job: bad, severity: critical}
+            exp_annotations: {summary: "No buffer node reports the cluster's status."}
+      - {eval_time: 2d, alertname: FtaStatusUnavailable, exp_alerts: *outage}
+
+  - name: no cluster has reported
+    interval: 1m
+    input_series: [{series: 'up{job="bad"}', values: 0x10}]
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: FtaStatusUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No buffer node reports the cluster's status."}
+
+  - name: buffer that does not fill
+    interval: 1m
+    input_series:
+      - {series: 'fta_cluster_buffer_available_bytes{job="drained node"}', values: 900x30 600x30}
+      - {series: 'fta_cluster_unarchived_bytes{job="drained node"}', values: 0x60}
+      - {series: 'fta_cluster_pinned_bytes{job="drained node"}', values: 0x60}
+      - {series: 'fta_cluster_buffer_available_bytes{job="repeated pins"}', values: 900x60}
+      - {series: 'fta_cluster_unarchived_bytes{job="repeated pins"}', values: 0x60}
+      - {series: 'fta_cluster_pinned_bytes{job="repeated pins"}', values: 0+10x60}
+    alert_rule_test:
+      - {eval_time: 50m, alertname: FtaBufferFullSoon, exp_alerts: []}
