@@ -14,6 +14,17 @@ double get_leader_timeout_s(const Settings& settings) {
   return std::clamp(3 * settings.heartbeat_interval_s, settings.lease_timeout_s / 2, settings.lease_timeout_s);
 }
 
+// An upload has two replicas in different failure domains, so no domain can use more space than all others together.
+int64_t sum_usable_bytes(const std::map<std::string, int64_t>& bytes_by_domain) {
+  int64_t total_bytes = 0;
+  int64_t max_bytes = 0;
+  for (const auto& [domain, byte_count] : bytes_by_domain) {
+    total_bytes += byte_count;
+    max_bytes = std::max(max_bytes, byte_count);
+  }
+  return std::min(total_bytes, 2 * (total_bytes - max_bytes));
+}
+
 }  // namespace
 
 NodeTable::NodeTable(const Settings& settings, std::string server_id, double now_s)
@@ -145,6 +156,7 @@ void NodeTable::record_checkpoints(StoreReports checkpoints, double now_s) {
 json::value NodeTable::sum_reports() const {
   Counters counters;
   catalog::BufferStatus total;
+  std::map<std::string, int64_t> available_bytes_by_domain;
   for (const auto& [node_id, node] : nodes_) {
     node.record.add_counters(counters);
     if (node.info.role != Role::buffer || !node.info.is_alive) continue;
@@ -152,8 +164,11 @@ json::value NodeTable::sum_reports() const {
     total.capacity_bytes += buffer.capacity_bytes;
     total.used_bytes += buffer.used_bytes;
     total.unevictable_bytes += buffer.ingest_bytes + buffer.recall_bytes + buffer.repack_bytes;
-    if (!node.info.is_draining) total.ingest_available_bytes += buffer.ingest_available_bytes;
+    if (node.info.is_ready && !node.info.is_draining) {
+      available_bytes_by_domain[node.info.failure_domain] += buffer.ingest_available_bytes;
+    }
   }
+  total.ingest_available_bytes = sum_usable_bytes(available_bytes_by_domain);
   return json::object{{"counters", to_json(counters)}, {"buffer", to_json(total)}};
 }
 

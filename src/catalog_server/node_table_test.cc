@@ -249,5 +249,21 @@ TEST_F(NodeTableTest, CheckpointDelayDependsOnWhatHasChanged) {
   EXPECT_EQ(store_checkpoints(1000), 0);
 }
 
+TEST_F(NodeTableTest, AvailableBytesNeedTwoFailureDomainsOfReadyNodes) {
+  const auto report_bytes = [&](int64_t id, const char* domain, int64_t byte_count, bool is_ready = true) {
+    NodeRow row = make_row(id, id);
+    row.node.failure_domain = domain;
+    row.node.is_ready = is_ready;
+    apply_rows({row});
+    EXPECT_TRUE(send_heartbeat(id, {.buffer = {.ingest_available_bytes = byte_count}}));
+    return table->sum_reports().at("buffer").at("ingest_available_bytes").to_number<int64_t>();
+  };
+  EXPECT_EQ(report_bytes(2, "a", 100), 0);
+  EXPECT_EQ(report_bytes(3, "a", 100), 0);
+  EXPECT_EQ(report_bytes(4, "b", 30), 60);
+  EXPECT_EQ(report_bytes(5, "c", 180, false), 60);
+  EXPECT_EQ(report_bytes(6, "c", 180), 410);
+}
+
 }  // namespace
 }  // namespace fta::catalog_server
