@@ -119,7 +119,8 @@ BEGIN
 END $$;
 
 -- Precondition: `path` is locked. Returns the directory's id, or null if a component is a file, whose name is
--- then locked. A placeholder has a negative id, and the caller removes it before the commit: it locks an absent name.
+-- then locked. A placeholder has a negative id, and the caller removes it before the commit: it locks an absent name,
+-- and thereby every path below it, so the walk ends there.
 CREATE FUNCTION create_directories(path text, is_placeholder boolean = false) RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
   directory_id bigint := 1;
@@ -136,6 +137,7 @@ BEGIN
     END LOOP;
     IF is_file_id(child_id) THEN RETURN NULL; END IF;
     directory_id := child_id;
+    EXIT WHEN is_placeholder AND directory_id < 0;
   END LOOP;
   RETURN directory_id;
 END $$;
