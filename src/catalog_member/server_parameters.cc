@@ -17,6 +17,10 @@ std::map<std::string, std::string> make_server_parameters(const Members& members
       // The catalog server's pool, as many backends that it has abandoned, verification passes and tools.
       {"max_connections", "160"},
       {"shared_buffers", format_megabytes(settings.catalog_shared_buffers_bytes)},
+      // A killed server would leave POSIX segments in /dev/shm. These are files of its data directory, which its next
+      // start removes. The statistics fit in the preallocated part, which is not a file.
+      {"dynamic_shared_memory_type", "mmap"},
+      {"min_dynamic_shared_memory", "16MB"},
       {"max_wal_size", format_megabytes(settings.catalog_max_wal_bytes)},
       {"wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes / 2)},
       {"max_slot_wal_keep_size", format_megabytes(settings.catalog_max_wal_bytes * 4)},

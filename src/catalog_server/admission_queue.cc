@@ -27,6 +27,10 @@ constexpr int kSoleUserLimit = 8;
 constexpr int kClusterUserLimit = 4;
 constexpr double kActiveS = 1;
 
+// So many of all users' unbatched calls may keep their backend while they wait for a lock.
+constexpr int kLockWaiterLimit = 4;
+constexpr double kRequeueDelayS = 0.2;
+
 // A call is refused if the oldest call before it has already waited this fraction of its timeout. Otherwise, under
 // overload, each call would run just as its caller gives up.
 constexpr double kMaxWaitFraction = 1.0 / 3;
@@ -65,8 +69,7 @@ AdmissionQueue::AdmissionQueue(int core_count)
 
 Status AdmissionQueue::push_call(Call& call) {
   User& user = users_[call.user];
-  const auto entry = queues_.try_emplace({classify_call(call), call.lane, call.function, call.durability}).first;
-  FunctionQueue& queue = entry->second;
+  const FunctionQueue& queue = queues_[{classify_call(call), call.lane, call.function, call.durability}];
   const auto earlier = queue.calls.find(&user);
   const double wait_s = earlier == queue.calls.end() ? 0 : call.arrived_at_s - earlier->second.front().arrived_at_s;
   const bool is_overloaded =
@@ -77,13 +80,26 @@ Status AdmissionQueue::push_call(Call& call) {
   }
   user.active_at_s = call.arrived_at_s;
   if (&user != cluster_user_ && &user != latest_users_[0]) latest_users_ = {&user, latest_users_[0]};
+  append_call(std::move(call));
+  return {};
+}
+
+void AdmissionQueue::requeue_call(Call call, double now_s) {
+  call.arrived_at_s = now_s;  // The wait for a lock is no overload.
+  call.retry_at_s = now_s + kRequeueDelayS;
+  append_call(std::move(call));
+}
+
+void AdmissionQueue::append_call(Call call) {
+  User& user = users_[call.user];
+  const auto entry = queues_.try_emplace({classify_call(call), call.lane, call.function, call.durability}).first;
+  FunctionQueue& queue = entry->second;
   if (user.queued_bytes == 0) user.used_s = std::max(user.used_s, virtual_time_s_);  // Idle time earns no credit.
   user.queued_bytes += get_charged_bytes(call);
   ++user.call_count;
   ++queue.call_count;
   if (std::ranges::count(waiting_queues_, entry) == 0) waiting_queues_.push_back(entry);
   queue.calls[&user].push_back(std::move(call));
-  return {};
 }
 
 void AdmissionQueue::push_batch(Batch batch) {
@@ -141,10 +157,24 @@ std::optional<Batch> AdmissionQueue::pop_batch(double now_s) {
   return {};
 }
 
+// Users take turns, so that the waiting calls of one do not delay another's.
+Batch AdmissionQueue::pop_lock_wait_batch() {
+  std::deque<Batch>& batches = batches_[WorkClass::lock_wait];
+  const auto get_turn_number = [&](const Batch& batch) -> int64_t& {
+    return users_.at(batch.calls.front().user).lock_turn_number;
+  };
+  const auto next = std::ranges::min_element(batches, {}, get_turn_number);
+  get_turn_number(*next) = ++lock_turn_count_;
+  Batch batch = std::move(*next);
+  batches.erase(next);
+  return batch;
+}
+
 // Selects the user with the least database time, and of its functions the one that has not run for longest. The batch
 // is empty if its calls have all expired.
 std::optional<Batch> AdmissionQueue::pop_class_batch(WorkClass work_class, double now_s) {
   if (std::deque<Batch>& batches = batches_[work_class]; !batches.empty()) {
+    if (work_class == WorkClass::lock_wait) return pop_lock_wait_batch();
     Batch batch = std::move(batches.front());
     batches.pop_front();
     return batch;
@@ -155,6 +185,10 @@ std::optional<Batch> AdmissionQueue::pop_class_batch(WorkClass work_class, doubl
     const auto& [key, queue] = *entry;
     if (key.work_class != work_class || queue.call_count == 0 || !can_start_function(key, queue, now_s)) continue;
     for (const auto& [user, calls] : queue.calls) {
+      if (now_s < calls.front().retry_at_s) {
+        next_start_at_s_ = std::min(next_start_at_s_, calls.front().retry_at_s);
+        continue;
+      }
       const bool is_better = !best_user || std::tie(user->used_s, queue.started_at_s) <
                                                std::tie(best_user->used_s, best->second.started_at_s);
       if (is_better && can_start_user(key, *user, now_s)) std::tie(best, best_user) = std::pair(entry, user);
@@ -171,6 +205,10 @@ std::optional<Batch> AdmissionQueue::pop_class_batch(WorkClass work_class, doubl
   if (work_class == WorkClass::shared) {
     virtual_time_s_ = std::max(virtual_time_s_, best_user->used_s);
     if (!is_batched(key.lane)) ++best_user->running_counts[key.lane];
+    if (!is_batched(key.lane) && best_user != cluster_user_) {
+      batch.lock_policy = lock_waiter_count_ < kLockWaiterLimit ? LockPolicy::wait : LockPolicy::requeue;
+      if (batch.lock_policy == LockPolicy::wait) ++lock_waiter_count_;
+    }
   }
   return batch;
 }
@@ -208,6 +246,7 @@ Call AdmissionQueue::pop_call(FunctionQueue& queue, User* user) {
 
 void AdmissionQueue::finish_batch(const Batch& batch, double duration_s) {
   --running_counts_[to_index(batch.work_class)];
+  if (batch.lock_policy == LockPolicy::wait) --lock_waiter_count_;
   const auto queue = queues_.find({batch.work_class, batch.get_lane(), batch.get_function(), batch.get_durability()});
   if (queue != queues_.end()) --queue->second.running_count;
   for (const Call& call : batch.calls) {

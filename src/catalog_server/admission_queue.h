@@ -25,6 +25,9 @@ class AdmissionQueue {
   // Queues a batch of the class `split` or `lock_wait`.
   void push_batch(Batch batch);
 
+  // Queues a finished call of LockPolicy::requeue again, behind its user's others and with a delay.
+  void requeue_call(Call call, double now_s);
+
   // Returns the next batch that may run now. It counts as running until finish_batch.
   std::optional<Batch> pop_batch(double now_s);
 
@@ -49,6 +52,7 @@ class AdmissionQueue {
   struct User {
     double used_s = 0;  // Database time, on the scale of virtual_time_s_.
     double active_at_s = 0;
+    int64_t lock_turn_number = 0;  // Of its last batch in the class `lock_wait`.
     size_t queued_bytes = 0;
     int call_count = 0;                           // Queued or running.
     std::map<catalog::Lane, int> running_counts;  // Of unbatched calls in the class `shared`.
@@ -70,6 +74,8 @@ class AdmissionQueue {
     size_t last_call_count = 0;
   };
 
+  void append_call(Call call);
+  Batch pop_lock_wait_batch();
   bool has_free_backend(WorkClass work_class) const;
   bool is_throttled(const QueueKey& key) const;
   bool can_start_function(const QueueKey& key, const FunctionQueue& queue, double now_s);
@@ -89,6 +95,8 @@ class AdmissionQueue {
   std::map<WorkClass, std::deque<Batch>> batches_;
   std::vector<Call> expired_calls_;
   std::array<int, kWorkClassCount> running_counts_{};
+  int lock_waiter_count_ = 0;  // Running batches of LockPolicy::wait.
+  int64_t lock_turn_count_ = 0;
   double next_start_at_s_ = 0;
   std::set<std::string> read_only_functions_;
   bool is_replay_lagging_ = false;

@@ -78,6 +78,37 @@ TEST_F(AdmissionQueueTest, HeavyUserYieldsBackendsWhileAnotherIsActive) {
   EXPECT_EQ(pop_batches().size(), 4);
 }
 
+TEST_F(AdmissionQueueTest, OnlyFourCallsOfUsersKeepTheirBackendsForALock) {
+  for (const char* user : {"a", "b", "c"}) ASSERT_TRUE(push_calls(4, "delete", Lane::single, user));
+  std::vector<Batch> waiting;
+  for (Batch& batch : pop_batches()) {
+    if (batch.lock_policy == LockPolicy::wait) {
+      waiting.push_back(std::move(batch));
+      continue;
+    }
+    queue.finish_batch(batch, 0.05);
+    queue.requeue_call(std::move(batch.calls[0]), now_s);
+  }
+  ASSERT_EQ(waiting.size(), 4);
+  EXPECT_TRUE(pop_batches().empty());
+  now_s = queue.get_next_start_at_s();
+  queue.finish_batch(waiting[0], 0.25);
+  const std::vector<Batch> repeated = pop_batches();
+  EXPECT_EQ(repeated.size(), 8);
+  EXPECT_EQ(std::ranges::count(repeated, LockPolicy::wait, &Batch::lock_policy), 1);
+}
+
+TEST_F(AdmissionQueueTest, UsersTakeTurnsToWaitForLocks) {
+  const auto push_waiter = [&](const char* user) {
+    queue.push_batch({WorkClass::lock_wait, {{"commit", Lane::batched, user, "{}", now_s, now_s + 30, false, caller}}});
+  };
+  for (int index = 0; index < 100; ++index) push_waiter("heavy");
+  const std::vector<Batch> running = pop_batches();
+  push_waiter("light");
+  queue.finish_batch(running.at(0), 1);
+  EXPECT_EQ(pop_batches().at(0).calls[0].user, "light");
+}
+
 TEST_F(AdmissionQueueTest, LeasesHaveAReserveAndDrivesPrecedeUsers) {
   for (int index = 0; index < 30; ++index) ASSERT_TRUE(push_calls(1, "poll", Lane::bulk, std::to_string(index)));
   const std::vector<Batch> user_batches = pop_batches();

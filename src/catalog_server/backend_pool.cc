@@ -1,6 +1,9 @@
 #include "catalog_server/backend_pool.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <fstream>
 
 #include "common/clock.h"
 
@@ -9,6 +12,8 @@ namespace {
 
 constexpr double kConnectTimeoutS = 10;
 constexpr double kIdleCheckIntervalS = 2;
+// A backend needs under 50 MB for its plans. The heap of a large request stays with it, because those fragment it.
+constexpr int64_t kMaxBackendPrivateBytes = 128 << 20;
 
 // Loads PL/pgSQL and the descriptions of all tables and indexes. A standby cannot plan the statements that write.
 constexpr const char* kWarmUpSql = R"(
@@ -22,6 +27,16 @@ BEGIN
     COMMIT;
   END LOOP;
 END $$)";
+
+// Returns the resident memory that the process does not share, or zero if it is unknown.
+int64_t read_private_bytes(int pid) {
+  std::ifstream statm(fmt::format("/proc/{}/statm", pid));
+  int64_t total_pages = 0;
+  int64_t resident_pages = 0;
+  int64_t shared_pages = 0;
+  if (!(statm >> total_pages >> resident_pages >> shared_pages)) return 0;
+  return (resident_pages - shared_pages) * ::sysconf(_SC_PAGESIZE);
+}
 
 }  // namespace
 
@@ -59,6 +74,7 @@ void BackendPool::run_backend(Backend& backend, double first_check_delay_s) {
     const bool has_job = backend.changed.wait_for(lock, Seconds(delay_s), [&] { return backend.job || is_stopping_; });
     if (is_stopping_) return;
     lock.unlock();
+    close_oversized_backend(backend);
     if (!has_job) {
       if (is_warm_up_enabled_ && get_monotonic_s() >= warm_up_at_s_) warm_backend(backend);
       continue;
@@ -83,6 +99,12 @@ Result<catalog::Connection*> BackendPool::get_connection(Backend& backend) {
     backend.connection = FTA_TRY(catalog::Connection::open(parameters_, [&] { return is_stopping_ || is_overdue(); }));
   }
   return backend.connection.get();
+}
+
+void BackendPool::close_oversized_backend(Backend& backend) {
+  if (!backend.connection || get_monotonic_s() < backend.memory_check_at_s) return;
+  backend.memory_check_at_s = get_monotonic_s() + kIdleCheckIntervalS;
+  if (read_private_bytes(backend.connection->get_backend_pid()) > kMaxBackendPrivateBytes) backend.connection.reset();
 }
 
 void BackendPool::warm_backend(Backend& backend) {

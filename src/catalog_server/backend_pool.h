@@ -31,8 +31,9 @@ class BackendPool {
 
  private:
   struct Backend {
-    std::unique_ptr<catalog::Connection> connection;  // For its thread only, as is is_warm.
+    std::unique_ptr<catalog::Connection> connection;  // For its thread only, as are the next two.
     bool is_warm = false;
+    double memory_check_at_s = 0;
     Job job;                                     // Set while it is busy.
     std::map<std::string, int64_t> job_numbers;  // Of the last job of each affinity.
     std::condition_variable changed;
@@ -40,6 +41,7 @@ class BackendPool {
 
   void run_backend(Backend& backend, double first_check_delay_s);
   Result<catalog::Connection*> get_connection(Backend& backend);
+  static void close_oversized_backend(Backend& backend);
   void warm_backend(Backend& backend);
 
   const std::map<std::string, std::string> parameters_;

@@ -22,6 +22,7 @@ struct Call {
   std::weak_ptr<const void> caller;
   std::function<void(Result<std::string_view>)> respond;  // Called once. It must not block.
   catalog::Durability durability = catalog::Durability::immediate;
+  double retry_at_s = 0;  // Of a call that has met a lock and is queued again.
 
   // True if nobody waits for the answer any longer.
   bool has_expired(double now_s) const { return now_s > deadline_s || caller.expired(); }
@@ -37,10 +38,18 @@ enum class WorkClass {
 };
 inline constexpr size_t kWorkClassCount = 5;
 
+// What a transaction does about a lock that is not released soon. Users' unbatched calls have one of the last two.
+enum class LockPolicy {
+  by_lane,  // A batch is split, and an unbatched call waits.
+  wait,     // It keeps its backend.
+  requeue,  // It frees its backend, and is repeated later.
+};
+
 // Calls of one function, lane and durability, for one transaction.
 struct Batch {
   WorkClass work_class = WorkClass::shared;
   std::vector<Call> calls;  // Not empty.
+  LockPolicy lock_policy = LockPolicy::by_lane;
 
   const std::string& get_function() const { return calls.front().function; }
   catalog::Lane get_lane() const { return calls.front().lane; }

@@ -36,6 +36,10 @@ tl::unexpected<Error> make_stopped_error() {
   return make_error(ErrorCode::unavailable, "this member is no longer the primary");
 }
 
+bool is_repeated_after_conflict(const Batch& batch) {
+  return is_batched(batch.get_lane()) || batch.lock_policy == LockPolicy::requeue;
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(const ClusterConfig& config, const NodeConfig& member, std::string term_id, BackendPool& pool,
@@ -134,7 +138,7 @@ TransactionOptions Dispatcher::select_options(const Batch& batch) const {
   TransactionOptions options{is_replicated, is_replicated && requires_standby_, kUnbatchedLockTimeoutS};
   if (batch.work_class == WorkClass::lock_wait) {
     options.lock_timeout_s = kLockWaitTurnS;
-  } else if (is_batched(batch.get_lane())) {
+  } else if (is_repeated_after_conflict(batch)) {
     options.lock_timeout_s =
         std::clamp(kLockTimeoutBatchCount * batch_duration_s_, kMinBatchLockTimeoutS, kLockWaitTurnS);
   }
@@ -165,7 +169,7 @@ std::function<void()> Dispatcher::run_batch(const std::shared_ptr<Batch>& batch,
   const bool has_conflict = !commit && connection && has_met_conflict(**connection);
   if (commit || has_conflict) progress_at_s_ = get_monotonic_s();
   const bool has_failed_call = !commit && commit.error().code != ErrorCode::unavailable && batch->calls.size() > 1;
-  const bool needs_isolation = has_failed_call || (has_conflict && is_batched(batch->get_lane()));
+  const bool needs_isolation = has_failed_call || (has_conflict && is_repeated_after_conflict(*batch));
 
   return [this, batch, duration_s, needs_isolation, last_deferred_number, commit = std::move(commit)]() mutable {
     release_batch(*batch, duration_s, needs_isolation);
@@ -187,11 +191,14 @@ std::function<void()> Dispatcher::run_batch(const std::shared_ptr<Batch>& batch,
 }
 
 // With `needs_isolation`, moves the calls of `batch`, which was rolled back, into smaller batches. That finds the one
-// that fails or waits in a logarithmic number of transactions, while new batches go ahead.
+// that fails or waits in a logarithmic number of transactions, while new batches go ahead. An unbatched call returns
+// to its queue.
 void Dispatcher::release_batch(Batch& batch, double duration_s, bool needs_isolation) {
   const std::lock_guard lock(mutex_);
   queue_.finish_batch(batch, duration_s);
-  if (needs_isolation && !is_stopped_) {
+  if (needs_isolation && !is_stopped_ && batch.lock_policy == LockPolicy::requeue) {
+    for (Call& call : std::exchange(batch.calls, {})) queue_.requeue_call(std::move(call), get_monotonic_s());
+  } else if (needs_isolation && !is_stopped_) {
     std::vector<Call> calls = std::exchange(batch.calls, {});
     std::vector<Batch> parts(std::min(calls.size(), kSplitPartCount),
                              {calls.size() == 1 ? WorkClass::lock_wait : WorkClass::split});
