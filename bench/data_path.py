@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from local_cluster import Cluster
+from local_cluster import BASE_ASSIGNMENTS, Cluster
 
 GB = 1e9
 DRIVE_BYTES_PER_S = 400e6
@@ -112,7 +112,7 @@ class Benchmark:
         settings = {"buffer_capacity_bytes": "100GB", "tape_capacity_bytes": "100GB", "scrub_pause_s": 3600, **settings}
         with self.make_directory() as directory:
             cluster = Cluster(self.arguments.bin_directory, directory)
-            options = [*(f"{key}={value}" for key, value in settings.items()), *self.arguments.set]
+            options = [*BASE_ASSIGNMENTS, *(f"{key}={value}" for key, value in settings.items()), *self.arguments.set]
             cluster.run_fta("cluster", "up", *(f"--set={option}" for option in options))
             try:
                 cluster.run_fta("drive", "down", "--all")

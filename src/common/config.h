@@ -96,7 +96,7 @@ struct GatewaySettings {
 struct TapeSettings {
   int64_t tape_capacity_bytes = 20'000'000'000;
   int64_t drive_rate_bytes_per_s = 400'000'000;
-  double mount_s = 1;
+  double mount_s = 3;
   double unmount_s = 1;
   double full_locate_s = 2;
   double flush_s = 0.1;

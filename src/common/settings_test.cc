@@ -5,6 +5,8 @@
 namespace fta {
 namespace {
 
+TEST(Settings, DefaultMountTakesSeveralSeconds) { EXPECT_GE(Settings{}.mount_s, 3); }
+
 TEST(Settings, AcceptsTheUnitsOfEachSuffix) {
   Settings settings;
   for (const char* assignment : {"buffer_capacity_bytes=2PB", "tape_capacity_bytes=1.5 GiB", "reclaim_deadline_s=90d",

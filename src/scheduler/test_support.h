@@ -5,6 +5,12 @@
 
 namespace fta::scheduler {
 
+inline Settings make_test_settings() {
+  Settings settings;
+  settings.mount_s = 1;
+  return settings;
+}
+
 // With the default settings a mount cycle takes 4 s, and a drive transfers kDriveSecondBytes each second.
 constexpr int64_t kDriveSecondBytes = 400'000'000;
 
@@ -94,7 +100,7 @@ struct TestCluster {
     return tape_ids;
   }
 
-  Settings settings;
+  Settings settings = make_test_settings();
   catalog::SchedulerView view;
   BufferState buffer;
   std::vector<std::string> alarms;

@@ -31,6 +31,7 @@ Trace make_demo_trace() {
   Trace trace{.settings = {{"buffer_capacity_bytes", "100000000"},
                            {"tape_capacity_bytes", "200000000"},
                            {"drive_rate_bytes_per_s", "40000000"},
+                           {"mount_s", "1"},
                            {"reclaim_deadline_s", "40"}}};
   int64_t line_number = 0;
   const auto draw_size = [&] { return 500'000 + line_number * 104'729 % 1'000'000; };
