@@ -21,26 +21,29 @@ Result<AuditReport> audit_catalog(catalog::Catalog& catalog) {
       FTA_TRY(catalog.call_function("check_invariants", catalog::Lane::bulk, "{}", kTimeoutS)));
 }
 
-// The nodes that can audit each part, by the part's name.
-using AuditPlan = std::map<std::string, std::vector<catalog::NodeInfo>>;
+// The nodes that can audit each part, by the part's name and their role. A library and a buffer node can share a name.
+using AuditPlan = std::map<std::pair<std::string, Role>, std::vector<catalog::NodeInfo>>;
 
 Result<AuditPlan> plan_audit(const node::NodeContext& context) {
   AuditPlan plan;
-  // A configured part that has never registered stays without a node.
-  for (const LibraryConfig& library : context.config.libraries) plan[library.name];
+  // A configured part that has never registered stays without a node, as does a library whose servers were removed.
+  for (const LibraryConfig& library : context.config.libraries) plan[{library.name, Role::tape}];
+  for (const auto& library : FTA_TRY(context.get_catalog().call(catalog::ListLibraries{}))) {
+    if (library.tape_count > 0) plan[{library.name, Role::tape}];
+  }
   for (const auto& library : FTA_TRY(context.get_catalog().call(catalog::ListLibraries{.selects_removed = true})))
-    plan.erase(library.name);
+    plan.erase({library.name, Role::tape});
   for (const NodeConfig& node : context.config.nodes) {
-    if (node.role == Role::buffer) plan[node.name];
+    if (node.role == Role::buffer) plan[{node.name, Role::buffer}];
   }
   std::map<std::string, std::string> library_by_node;
   for (const auto& drive : FTA_TRY(context.get_catalog().call(catalog::ListDrives{})))
     library_by_node[drive.node] = drive.library;
   for (const catalog::NodeInfo& node : FTA_TRY(context.get_catalog().call(catalog::ListNodes{})).nodes) {
-    if (library_by_node.contains(node.name)) plan[library_by_node[node.name]].push_back(node);
+    if (library_by_node.contains(node.name)) plan[{library_by_node[node.name], Role::tape}].push_back(node);
     if (node.role != Role::buffer) continue;
     const bool is_retired = node.is_removed || (node.is_drained && !node.is_alive);
-    is_retired ? void(plan.erase(node.name)) : plan[node.name].push_back(node);
+    is_retired ? void(plan.erase({node.name, Role::buffer})) : plan[{node.name, Role::buffer}].push_back(node);
   }
   return plan;
 }
@@ -72,7 +75,8 @@ Result<AuditOutcome> audit_cluster(const node::NodeContext& context, const Audit
   FTA_TRY(context.membership.refresh_nodes(context.config.settings.catalog_wait_s));
   parts.emplace_back("catalog", std::async(std::launch::async, [&] { return audit_catalog(context.get_catalog()); }));
   for (const auto& part : plan) {
-    parts.emplace_back(part.first, std::async(std::launch::async, [&] {
+    const std::string& part_name = part.first.first;
+    parts.emplace_back(part_name, std::async(std::launch::async, [&] {
                          Result<AuditReport> report =
                              make_error(ErrorCode::unavailable, "no node has registered for it");
                          for (const catalog::NodeInfo& node : part.second) {

@@ -7,7 +7,7 @@ DECLARE
   -- Arguments: the projection, the sign and the transition table.
   append_deltas text := 'INSERT INTO queue_deltas
     SELECT kind, key, user_name, %2$s count(*), %2$s sum(size), min(at_s), max(size), min(position), max(position),
-           min(file_count), min(size)
+           min(file_count), min(size), TG_OP
     FROM (SELECT %1$s FROM %3$s) jobs (kind, key, user_name, size, at_s, position, file_count)
     WHERE kind IS NOT NULL GROUP BY kind, key, user_name;';
 BEGIN
@@ -61,5 +61,5 @@ CREATE TRIGGER on_liveness AFTER UPDATE OF is_alive ON nodes EXECUTE FUNCTION re
 CREATE VIEW queue_totals AS
 SELECT kind, key, user_name, sum(job_count)::bigint job_count, sum(byte_count)::bigint byte_count,
        greatest(get_time() - min(oldest_at_s), 0) oldest_age_s
-FROM (TABLE queue_summaries UNION ALL SELECT * FROM queue_deltas WHERE kind > '') parts
+FROM (SELECT *, NULL operation FROM queue_summaries UNION ALL SELECT * FROM queue_deltas WHERE kind > '') parts
 GROUP BY kind, key, user_name HAVING sum(job_count) <> 0;

@@ -78,10 +78,7 @@ END $$;
 
 CREATE FUNCTION get_tape_usage(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT jsonb_build_object(
-            'live_bytes', sum(live_bytes),
-            'free_bytes', sum(capacity_bytes - end_position) FILTER (WHERE state IN ('scratch', 'filling')))
-          FROM tape_states);
+  RETURN (SELECT jsonb_build_object('live_bytes', sum(live_bytes), 'free_bytes', sum(free_bytes)) FROM tape_spaces);
 END $$;
 
 CREATE FUNCTION list_storage_classes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$

@@ -18,6 +18,12 @@ SELECT tapes.*, CASE WHEN is_retirement_complete THEN 'retired' WHEN is_retired 
                      WHEN is_full THEN 'full' ELSE 'filling' END state
 FROM tapes WHERE NOT is_removed;
 
+-- free_bytes is null unless the tape takes writes, which it does not once its library's servers have been removed.
+CREATE VIEW tape_spaces AS
+SELECT *, CASE WHEN state IN ('scratch', 'filling') AND library_id = ANY (ARRAY(SELECT DISTINCT library_id FROM drives))
+               THEN capacity_bytes - end_position END free_bytes
+FROM tape_states;
+
 -- Unlike greatest(), it keeps null.
 CREATE FUNCTION get_age(at_s float8) RETURNS float8 LANGUAGE sql STABLE
 RETURN CASE WHEN at_s > get_time() THEN 0 ELSE get_time() - at_s END;
@@ -52,10 +58,10 @@ CREATE FUNCTION get_tape_status(counters jsonb) RETURNS jsonb LANGUAGE plpgsql S
 BEGIN
   RETURN (
     WITH totals AS (
-      SELECT pool_id, count(*) tape_count, count(*) FILTER (WHERE state = 'scratch') scratch_tape_count,
-             sum(capacity_bytes - end_position) FILTER (WHERE state IN ('scratch', 'filling')) free_bytes,
+      SELECT pool_id, count(*) tape_count, count(free_bytes) FILTER (WHERE state = 'scratch') scratch_tape_count,
+             sum(free_bytes) free_bytes,
              sum(capacity_bytes) capacity_bytes, sum(live_bytes) live_bytes, sum(dead_bytes) dead_bytes
-      FROM tape_states GROUP BY pool_id)
+      FROM tape_spaces GROUP BY pool_id)
     SELECT jsonb_build_object(
       'capacity_bytes', sum(capacity_bytes), 'live_bytes', sum(live_bytes), 'dead_bytes', sum(dead_bytes),
       'mount_count', round((counters->'mount_count')::numeric),
@@ -81,6 +87,10 @@ BEGIN
     UNION ALL SELECT * FROM disk_alarms
     UNION ALL SELECT * FROM backup_alarms
     UNION ALL SELECT * FROM member_alarms
+    UNION ALL SELECT name, format('the library has %s tapes and no drive; start a tape server for it, or run `fta tape '
+                                  'disable`, `retire` and `remove` on them', tape_count)
+    FROM jsonb_to_recordset(list_libraries('{}')) library (name text, tape_count int, drive_count int)
+    WHERE tape_count > 0 AND drive_count = 0
     UNION ALL SELECT name, 'the node is down' FROM node_reports
     WHERE NOT (is_alive OR is_removed OR (is_draining AND is_node_empty(node_id, report->'buffer')))
     UNION ALL SELECT 'cluster', format('%s of %s catalog members replicate; see `fta cluster status` on their machines',
@@ -115,7 +125,9 @@ BEGIN
       SELECT jsonb_build_object(
         'pending_purges', purge_count, 'repacking_tape_count', repacking_count, 'deadline_s',
         request->'reclaim_deadline_s',
-        'oldest_delete_age_s', get_age(least(unpurged.oldest_at_s, unreclaimed.oldest_at_s)))
+        -- No record lists the files in a tail, so it counts as deleted data.
+        'oldest_delete_age_s',
+        get_age(least(unpurged.oldest_at_s, unreclaimed.oldest_at_s, (SELECT min(tail_since_s) FROM tapes))))
       FROM (SELECT count(*) purge_count, min(deleted_at_s) oldest_at_s FROM purge_queue) unpurged,
            (SELECT count(*) FILTER (WHERE is_repacking OR is_repack_requested) repacking_count,
                    min(oldest_delete_at_s) oldest_at_s
@@ -133,13 +145,15 @@ END $$;
 CREATE FUNCTION get_traffic_interval_s() RETURNS int LANGUAGE sql IMMUTABLE RETURN 5;
 CREATE FUNCTION get_traffic_slot_count() RETURNS int LANGUAGE sql IMMUTABLE RETURN 720;
 
--- Only the leader deletes deltas, when it folds them, so the ring has one writer.
+-- Only the leader deletes deltas, when it folds them, so the ring has one writer. The two deltas of an update cancel
+-- unless it has archived the file.
 CREATE FUNCTION record_traffic() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE interval_number bigint := floor(get_time() / get_traffic_interval_s());
 BEGIN
   INSERT INTO traffic_samples AS sample
   SELECT interval_number % get_traffic_slot_count(), interval_number * get_traffic_interval_s(),
-         sum(greatest(byte_count, 0)), sum(greatest(-byte_count, 0))
+         coalesce(sum(byte_count) FILTER (WHERE operation = 'INSERT'), 0),
+         greatest(-sum(byte_count) FILTER (WHERE operation = 'UPDATE'), 0)
   FROM old_rows WHERE kind = 'unarchived' HAVING count(*) > 0
   ON CONFLICT (slot) DO UPDATE
   SET started_at_s = excluded.started_at_s,
