@@ -203,7 +203,7 @@ void Policy::unload_tapes(const ClusterState& state, const Assignment& assignmen
   }
   // An empty drive starts the next mount a rewind and an unload sooner.
   for (const auto& [library_id, drives] : assignment.idle_drives) {
-    const int target_count = state.tuning.empty_drive_share * state.libraries.at(library_id).usable_drive_count;
+    const int target_count = state.tuning.empty_drive_share * state.count_usable_drives(library_id);
     int& empty_count = empty_counts[library_id];
     for (auto drive = drives.rbegin(); drive != drives.rend() && empty_count < target_count; ++drive, ++empty_count) {
       const TapeState* tape = state.find_tape((*drive)->loaded_tape_id);

@@ -22,6 +22,15 @@ TEST_F(PolicyTest, StartsOneWriteMountAtOnceForOneFile) {
   EXPECT_THAT(decide_tapes(MountKind::write), SizeIs(1));
 }
 
+TEST_F(PolicyTest, WritesToAPoolThatHasALibraryWithoutDrives) {
+  add_scratch_tapes(5, 1);
+  add_scratch_tapes(5, 2);
+  for (catalog::TapeInfo& tape : view.tapes) tape.pool_id = PoolId{1};
+  add_drives(1, 2);
+  add_queue(QueueKind::archive, 1, "", 1);
+  EXPECT_THAT(decide_tapes(MountKind::write), ElementsAre(TapeId{6}));
+}
+
 TEST_F(PolicyTest, GivesEachLibraryOfAPoolOneWriteMountForLocalArchival) {
   for (int library = 1; library <= 3; ++library) {
     add_drives(2, library);
