@@ -93,7 +93,8 @@ BEGIN
                                                        string_agg(DISTINCT pool, ' and '), class_name, failure_domain))
           FROM (SELECT (SELECT name FROM pools WHERE pool_id = placed.pool_id) pool,
                        (SELECT failure_domain FROM libraries WHERE library_id = placed.library_id)
-                FROM (SELECT pool_id, library_id FROM tapes UNION SELECT added_pool_id, added_library_id) placed
+                FROM (SELECT pool_id, library_id FROM tapes WHERE NOT is_removed
+                      UNION SELECT added_pool_id, added_library_id) placed
                 WHERE pool_id = ANY (pool_ids)) domains
           GROUP BY failure_domain HAVING count(DISTINCT pool) > 1 LIMIT 1);
 END $$;

@@ -20,11 +20,10 @@ DECLARE
 BEGIN
   RETURN coalesce((
     SELECT sum(CASE WHEN is_excluded THEN -estimate_tape_bytes(live_bytes, live_file_count)
-                    WHEN state IN ('scratch', 'filling') THEN usable_fraction * (capacity_bytes - end_position)
-                    ELSE 0 END)
+                    ELSE usable_fraction * coalesce(free_bytes, 0) END)
            - CASE WHEN count(*) FILTER (WHERE NOT is_excluded) < 2 AND bool_and(is_excluded OR live_bytes = 0) THEN 0
                   ELSE (1 + count(*) / tapes_per_spare) * usable_fraction * max(capacity_bytes) END
-    FROM (SELECT *, tape_id IN (SELECT unnest(excluded_ids)) is_excluded FROM tape_states
+    FROM (SELECT *, tape_id IN (SELECT unnest(excluded_ids)) is_excluded FROM tape_spaces
           WHERE pool_id = pool AND NOT is_retired) tape), 0) - get_committed_bytes(pool);
 END $$;
 
@@ -32,8 +31,8 @@ END $$;
 CREATE FUNCTION get_max_free_bytes(pool int, excluded_ids int[] DEFAULT '{}') RETURNS bigint
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT coalesce(max(capacity_bytes - end_position), 0) FROM tape_states
-          WHERE pool_id = pool AND state IN ('scratch', 'filling') AND tape_id NOT IN (SELECT unnest(excluded_ids)));
+  RETURN (SELECT coalesce(max(free_bytes), 0) FROM tape_spaces
+          WHERE pool_id = pool AND tape_id NOT IN (SELECT unnest(excluded_ids)));
 END $$;
 
 -- Returns the error if a file of the tapes, which are in `pool`, fits on none of its other tapes.
@@ -152,6 +151,10 @@ BEGIN
     HAVING count(*) > 0
     UNION ALL SELECT format('is in the class of %s; run `fta class migrate` first', path)
               FROM entries, get_path(entry_id) path WHERE class_id = ANY (class_ids) AND path IS NOT NULL
+    UNION ALL SELECT format('is in the class of the lost file %s, which can return; delete it first', path)
+              FROM lost_files, get_path(file_id) path
+              WHERE (SELECT class_id FROM files WHERE file_id = lost_files.file_id) = ANY (class_ids)
+                    AND path IS NOT NULL
     UNION ALL SELECT 'has queued copies; migrate or delete their files first'
               FROM queue_totals WHERE kind LIKE '%archive' AND key = pool) obstacles (obstacle) LIMIT 1;
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
