@@ -145,8 +145,12 @@ Status ReplicaTable::extend_reservation(ReplicaId replica_id, int64_t size) {
 Status ReplicaTable::allocate_bytes(ReplicaId replica_id, int64_t byte_count, double timeout_s) {
   std::unique_lock lock(mutex_);
   const double started_at_s = get_monotonic_s();
-  while (used_bytes_ + byte_count >
-         (evictable_bytes_ + removed_bytes_ > 0 ? get_usable_bytes() : ledger_.get_capacity_bytes())) {
+  // A write does not wait for a limit that no eviction can reach.
+  const auto get_limit_bytes = [this] {
+    const int64_t usable_bytes = get_usable_bytes();
+    return ledger_.get_total_held_bytes() <= usable_bytes ? usable_bytes : ledger_.get_capacity_bytes();
+  };
+  while (used_bytes_ + byte_count > get_limit_bytes()) {
     const double waited_s = get_monotonic_s() - started_at_s;
     if (waited_s > kReaderWaitS && evictable_bytes_ + removed_bytes_ == 0) {
       return make_error(ErrorCode::buffer_full, "the buffer is full: its evictable replicas were pinned or opened");
