@@ -35,3 +35,6 @@ member, which has stepped down and is being cloned, so the command is refused.
 Damage seed 9501 then failed once as `not_repaired`. The damaged former primary was rewound, and its replay failed on the page 16 times before the rule for
 stalls replaced it. A copy that is known to be damaged is now discarded before each start or rewind, if the other members allow that
 (`test_standby_that_cannot_start_with_its_damage_is_cloned_without_a_stall`).
+
+In that campaign, seeds 9500 and 9503 to 9506 also failed, as `unreadable_file`, and the rest was not run. In the two that were examined, the final read-back
+proceeded steadily at about 12 files a second until its 90 s ended. The clusters shared a disk, and the load average was about 150 on 32 cores. That is the likely cause, but it is not proven.

@@ -3,9 +3,10 @@
 #include <libpq-fe.h>
 #include <poll.h>
 
+#include <algorithm>
+#include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <iomanip>
-#include <regex>
 #include <sstream>
 
 #include "common/clock.h"
@@ -36,11 +37,12 @@ bool has_lost_schema(const std::string& sql_state, const std::string& message) {
 // The states are data_corrupted and index_corrupted, or else io_error and undefined_file, which PostgreSQL also reports
 // for shared memory, libraries and temporary files. A truncated pg_xact has no state of its own.
 bool is_corruption(const std::string& sql_state, const std::string& message) {
-  static const std::regex kDataFile(R"re("(base/[0-9]|global|pg_tblspc|pg_xact))re");
+  constexpr std::array kDataDirectories = {"\"base/", "\"global", "\"pg_tblspc", "\"pg_xact"};
+  const auto has_text = [&](const char* text) { return message.find(text) != std::string::npos; };
   const bool is_file_error = sql_state == "58030" || sql_state == "58P01";
-  return sql_state == "XX001" || sql_state == "XX002" || (is_file_error && std::regex_search(message, kDataFile)) ||
-         ((is_file_error || sql_state == "XX000") &&
-          message.find("could not access status of transaction") != std::string::npos);
+  return sql_state == "XX001" || sql_state == "XX002" ||
+         (is_file_error && std::ranges::any_of(kDataDirectories, has_text) && !has_text("pgsql_tmp")) ||
+         ((is_file_error || sql_state == "XX000") && has_text("could not access status of transaction"));
 }
 
 ErrorCode classify_error(const PGresult* result) {
