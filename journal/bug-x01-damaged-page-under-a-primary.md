@@ -38,3 +38,4 @@ stalls replaced it. A copy that is known to be damaged is now discarded before e
 
 In that campaign, seeds 9500 and 9503 to 9506 also failed, as `unreadable_file`, and the rest was not run. In the two that were examined, the final read-back
 proceeded steadily at about 12 files a second until its 90 s ended. The clusters shared a disk, and the load average was about 150 on 32 cores. That is the likely cause, but it is not proven.
+After the fix for 9501, and with the data in RAM, 9500 to 9519 passed in one run: 310,217 operations, and the damaged member led in 16.
