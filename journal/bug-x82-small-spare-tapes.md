@@ -11,4 +11,7 @@ repacked.
 mean file fits on no tape does not start, and its alarm gives the command. Cost: large new files wait under an alarm instead
 of taking the last large tape.
 
-**Test.** `src/scheduler/repack_starter_test.cc`.
+**Still open.** `list_write_tapes` skips a small scratch tape if the mean queued file does not fit, so small files can wait
+behind the large ones. The fix makes that state easier to reach.
+
+**Test.** `src/scheduler/repack_starter_test.cc`; `tests/system/test_reclaim_progress.py` has the expected failure.
