@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # A system test runs a whole cluster, but mostly waits.
 TEST_WORKER_COUNT ?= $(shell expr $(CORE_COUNT) / 3 + 1)
-RELEASED_COMMIT := 0d23ab8efc5d116072724b25a83edc1dc2f7fb71
+RELEASED_COMMITS := 0d23ab8efc5d 36844caa1ed0
 CXX_FILES := $(sort $(wildcard src/*/*.h src/*/*.cc src/*/*/*.h src/*/*/*.cc tests/fuzz/*.h tests/fuzz/*.cc \
                                tests/model/simulation/*.h tests/model/simulation/*.cc))
 PYTHON_PROGRAMS := $(wildcard bench/*.py tools/*.py src/*/*.py tests/model/simulation/*.py) $(filter-out tests/checker/test_%,$(wildcard tests/checker/*.py))
@@ -40,13 +40,13 @@ lint: test-packages
 unit-test: test-build
 	ctest --test-dir build/$(PRESET) --output-on-failure --parallel $(CORE_COUNT)
 
-# The previous release writes the data of the upgrade test. It builds sooner without optimization.
-released-build: test-packages build/released/$(RELEASED_COMMIT).built
+# The earlier releases write the data of the upgrade tests. They build sooner without optimization.
+released-build: test-packages $(RELEASED_COMMITS:%=build/released/%/built)
 
-build/released/$(RELEASED_COMMIT).built:
+build/released/%/built:
 	rm -rf $(@D)
 	mkdir -p $(@D)/source
-	git archive --output=$(@D)/source.tar $(RELEASED_COMMIT)
+	git archive --output=$(@D)/source.tar $*
 	tar -xf $(@D)/source.tar -C $(@D)/source
 	cmake -S $(@D)/source -B $(@D) --preset release -DCMAKE_CXX_FLAGS=-O0 --log-level=WARNING
 	cmake --build $(@D) --target fta ftad --parallel $(CORE_COUNT)

@@ -1,8 +1,7 @@
-"""The previous release's own programs write clusters, which this build must open. `make released-build` builds them."""
+"""The earlier releases' own programs write clusters, which this build must open. `make released-build` builds them."""
 
 import contextlib
 import os
-import pathlib
 import unittest.mock
 
 import pytest
@@ -13,16 +12,24 @@ from harness import run_fta, wait_until
 from test_inventory_changes import start_host
 from test_launcher import INVENTORY_HOST
 
-RELEASED_BIN_DIRECTORY = pathlib.Path(
-    os.environ.get("FTA_RELEASED_BIN_DIRECTORY", harness.REPOSITORY_DIRECTORY / "build/released/bin"))
-OBSOLETE_SETTINGS = {"catalog_leader_ttl_s": 7, "python_program": "/usr/bin/python3.11",
-                     "etcd_program": "/usr/bin/etcd"}
+PATRONI_RELEASE, ELECTION_RELEASE = "0d23ab8efc5d", "36844caa1ed0"
+PATRONI_SETTINGS = {"catalog_leader_ttl_s": 7, "python_program": "/usr/bin/python3.11", "etcd_program": "/usr/bin/etcd"}
 FILE_SIZES = [1, 70_000, 3_000_000]
 
 
-def use_released_programs():
-    assert (RELEASED_BIN_DIRECTORY / "fta").exists(), "run `make released-build`"
-    return unittest.mock.patch.object(harness, "BIN_DIRECTORY", RELEASED_BIN_DIRECTORY)
+@pytest.fixture(params=[PATRONI_RELEASE, ELECTION_RELEASE])
+def release(request):
+    return request.param
+
+
+def use_released_programs(release):
+    bin_directory = harness.REPOSITORY_DIRECTORY / "build/released" / release / "bin"
+    assert (bin_directory / "fta").exists(), "run `make released-build`"
+    return unittest.mock.patch.object(harness, "BIN_DIRECTORY", bin_directory)
+
+
+def get_obsolete_settings(release):
+    return PATRONI_SETTINGS if release == PATRONI_RELEASE else {}
 
 
 def get_ports(cluster):
@@ -107,21 +114,21 @@ class ReleasedData:
 
 
 @pytest.fixture
-def released_data(make_cluster):
+def released_data(make_cluster, release):
     """A running cluster of the release, whose catalog and backup have been through a failover."""
     cluster = make_cluster()
-    with use_released_programs():
-        cluster.up("--wait", **harness.DEFAULT_SETTINGS, **OBSOLETE_SETTINGS, backup_nodes=1)
+    with use_released_programs(release):
+        cluster.up("--wait", **harness.DEFAULT_SETTINGS, **get_obsolete_settings(release), backup_nodes=1)
         cluster.kill(primary := cluster.wait_for_leader("catalog"))
         cluster.wait_for_leader("catalog", excluded_name=primary)
-        assert (cluster.get_data_directory(primary) / "patroni.yml").exists()
+        assert (cluster.get_data_directory(primary) / "patroni.yml").exists() == (release == PATRONI_RELEASE)
         return ReleasedData(cluster.up("--wait"))
 
 
 @pytest.mark.parametrize("stop", ["released_down", "new_down", "crash"])
-def test_released_cluster_directory_starts_with_its_data_ports_and_tokens(released_data, stop):
+def test_released_cluster_directory_starts_with_its_data_ports_and_tokens(released_data, release, stop):
     cluster = released_data.cluster
-    with contextlib.nullcontext() if stop == "new_down" else use_released_programs():
+    with contextlib.nullcontext() if stop == "new_down" else use_released_programs(release):
         if stop == "crash":
             cluster.pause(*cluster.get_node_names())
             cluster.kill(*cluster.get_node_names())
@@ -129,7 +136,7 @@ def test_released_cluster_directory_starts_with_its_data_ports_and_tokens(releas
             cluster.down()
     backup_directory = cluster.get_data_directory("backup-0")
     expected_bases = sorted(backup_directory.glob("chain-*/base-*"))
-    cluster.up("--wait", **OBSOLETE_SETTINGS)
+    cluster.up("--wait", **get_obsolete_settings(release))
     released_data.check_all()
     cluster.kill(cluster.wait_for_leader("catalog"))
     cluster.write_file("/after", b"content")
@@ -143,9 +150,9 @@ def test_released_cluster_directory_starts_with_its_data_ports_and_tokens(releas
     cluster.check_audit()
 
 
-def test_released_backup_is_restored(released_data):
+def test_released_backup_is_restored(released_data, release):
     cluster = released_data.cluster
-    with use_released_programs():
+    with use_released_programs(release):
         cluster.down()
     destroy_catalog(cluster)
     restore_catalog(cluster, cluster.get_data_directory("backup-0"))
@@ -153,18 +160,19 @@ def test_released_backup_is_restored(released_data):
     released_data.check_all()
 
 
-def test_released_inventory_starts_with_its_data_ports_and_tokens(make_cluster, tmp_path):
+def test_released_inventory_starts_with_its_data_ports_and_tokens(make_cluster, release, tmp_path):
     def start_hosts():
         for index in range(3):
             start_host(tmp_path, index, *["--wait"] * (index == 2))
 
-    settings = {"mount_s": 0.05, "unmount_s": 0.05, "full_locate_s": 0.1, "flush_s": 0.01} | OBSOLETE_SETTINGS
+    settings = {"mount_s": 0.05, "unmount_s": 0.05, "full_locate_s": 0.1, "flush_s": 0.01,
+                **get_obsolete_settings(release)}
     (tmp_path / "inventory.toml").write_text(
         'secrets_directory = "secrets"\n[settings]\n' + "".join(f'{key} = "{settings[key]}"\n' for key in settings)
         + "".join(INVENTORY_HOST.format(index=index, address=f"127.93.{os.getpid() % 250}.{index + 1}", port=7400)
                   for index in range(3)))
     hosts = [make_cluster(tmp_path / f"host{index}") for index in range(3)]
-    with use_released_programs():
+    with use_released_programs(release):
         run_fta("cluster", "create-secrets", tmp_path / "secrets")
         start_hosts()
         released_data = ReleasedData(hosts[0])
@@ -172,3 +180,28 @@ def test_released_inventory_starts_with_its_data_ports_and_tokens(make_cluster, 
             host.down()
     start_hosts()
     released_data.check_all()
+
+
+def test_released_outcomes_and_grace_periods_still_hold(make_cluster, tmp_path):
+    def put_file():
+        cluster.write_file("/run/file", b"deleted", headers={"Idempotency-Key": "put", "If-None-Match": "*"})
+
+    def delete_directory():
+        assert cluster.delete("/run", headers={"Idempotency-Key": "delete", "Depth": "infinity"}).status_code == 204
+
+    cluster = make_cluster()
+    with use_released_programs(ELECTION_RELEASE):
+        cluster.up(**harness.DEFAULT_SETTINGS)
+        put_file()
+        cluster.wait_until_archived(["/run/file"])
+        delete_directory()
+        delete, = cluster.run_fta_json("deletes")
+        expected_files = cluster.run_fta_json("deleted-files", delete["delete_id"])
+        cluster.down()
+    cluster.up().write_file("/run/file", b"new")
+    put_file()
+    delete_directory()
+    cluster.wait_until_archived(["/run/file"])
+    assert cluster.read_file("/run/file") == b"new"
+    assert cluster.run_fta_json("deleted-files", delete["delete_id"], "--extract", tmp_path) == expected_files
+    assert (tmp_path / "run/file").read_bytes() == b"deleted"
