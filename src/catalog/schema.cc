@@ -9,7 +9,7 @@ constexpr std::string_view kMigrations[] = {
 #include "migrations.inc"
 };
 
-constexpr std::string_view kFunctions[] = {
+constexpr const char* kFunctions[] = {
 #include "functions.inc"
 };
 
