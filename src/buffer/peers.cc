@@ -40,7 +40,10 @@ class Peers::Connection {
                                    .url = url_ + path + node::format_recipient_query(node_id),
                                    .headers = {{kRequestHeader, format_json(request)}},
                                    .stop = watch.get_stop_token()};
-    stream = FTA_TRY(run_operation([&] { return operation(peers_.client_, head); }).or_else([&](const Error& error) {
+    const auto connect = [&] {
+      return check_connect_fault(url_).and_then([&] { return operation(peers_.client_, head); });
+    };
+    stream = FTA_TRY(run_operation(connect).or_else([&](const Error& error) {
       if (error.code != ErrorCode::cancelled) peers_.prober_.mark_unreachable(url_, error);
     }));
     return {};

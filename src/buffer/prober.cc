@@ -28,6 +28,11 @@ constexpr double kMaxTimeoutGrowth = 4;
 
 }  // namespace
 
+Status check_connect_fault([[maybe_unused]] const std::string& url) {
+  if (!FTA_INJECT_ERROR(("peers.connect_error." + url.substr(url.rfind(':') + 1)).c_str())) return {};
+  return make_error(ErrorCode::unavailable, "injected connect error");
+}
+
 Prober::StreamWatch::StreamWatch(Prober& prober, const std::string& url, AbandonCheck should_abandon)
     : prober_(prober), should_abandon_(std::move(should_abandon)) {
   const std::lock_guard lock(prober_.mutex_);
@@ -159,11 +164,13 @@ double Prober::compute_probe_timeout(const Peer& peer) const {
 
 void Prober::send_probe(const std::string& url, const ProbeRequest& request, double timeout_s) {
   const double started_at_s = get_monotonic_s();
-  const Result<http::Response> response = client_.send({.method = "PUT",
-                                                        .url = url + kProbePath,
-                                                        .body = format_json(request),
-                                                        .io_timeout_s = timeout_s,
-                                                        .stop = shutdown_.get_token()});
+  const Result<http::Response> response = check_connect_fault(url).and_then([&] {
+    return client_.send({.method = "PUT",
+                         .url = url + kProbePath,
+                         .body = format_json(request),
+                         .io_timeout_s = timeout_s,
+                         .stop = shutdown_.get_token()});
+  });
   const double now_s = get_monotonic_s();
   const Result<ProbeAnswer> answer = response.and_then(http::parse_json_response<ProbeAnswer>);
 

@@ -19,6 +19,9 @@ namespace fta::buffer {
 // PUT takes a ProbeRequest and returns a ProbeAnswer.
 inline constexpr const char* kProbePath = "/api/internal/probe";
 
+// Fails while the fault point peers.connect_error.PORT is armed for the port of `url`.
+Status check_connect_fault(const std::string& url);
+
 struct ObservedNode {
   std::string url;
   bool is_slow = false;

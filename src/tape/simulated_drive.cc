@@ -104,7 +104,7 @@ Status SimulatedDrive::locate(int64_t position) {
 
 Status SimulatedDrive::read(std::span<char> buffer) {
   const double start_s = clock_.get_time_s();
-  if (is_fault_injected("drive.read_error")) {
+  if (is_fault_injected("drive.read_error") || (position_ == 0 && is_fault_injected("drive.label_read_error"))) {
     return make_error(ErrorCode::io_error, "drive {}: injected read error", name_);
   }
   const size_t byte_count = FTA_TRY(tape_file_.read_at(position_, buffer));
@@ -221,7 +221,8 @@ double SimulatedDrive::get_transfer_s(size_t byte_count) const {
 }
 
 bool SimulatedDrive::is_fault_injected([[maybe_unused]] const char* point) const {
-  return FTA_INJECT_ERROR(point) || FTA_INJECT_ERROR((point + ("." + name_)).c_str());
+  return FTA_INJECT_ERROR(point) || FTA_INJECT_ERROR((point + ("." + name_)).c_str()) ||
+         FTA_INJECT_ERROR((point + ("." + std::filesystem::path(tape_file_.get_path()).stem().native())).c_str());
 }
 
 // Only the delay of the previous return is deducted. The time between two commands is never made up.
