@@ -57,6 +57,10 @@ struct BufferNode::Parts {
       report.buffer.max_oversize_repack_bytes = 0;
       report.alarms.push_back("the buffer disk refuses writes: " + status.error().message);
     }
+    if (const int64_t file_count = local.store.get_foreign_file_count(); file_count > 0) {
+      report.alarms.push_back(fmt::format(
+          "{} files that are not this cluster's replicas are kept in the node's directory `foreign`", file_count));
+    }
     if (const int64_t replica_count = local.table.count_replicas_in_doubt(); replica_count > 0) {
       report.alarms.push_back(
           fmt::format("{} replicas are kept because their catalog records are missing or disputed; see `fta audit`",

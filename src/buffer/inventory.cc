@@ -41,6 +41,13 @@ Status verify_unrecorded_file(ReplicaStore& store, ReplicaKey key) {
   return FTA_TRY(store.open_file(key)).verify_blocks([](int64_t) { return Status(); });
 }
 
+// True if the footer shows that this cluster did not write the file under its name. It is then no evidence that the
+// catalog is older (R7).
+bool is_foreign_file(const ReplicaStore& store, ReplicaKey key) {
+  const Result<ReplicaFileReader> file = store.open_file(key);
+  return !file && file.error().code == ErrorCode::corrupt;
+}
+
 // Fills the table at the node's start. reconcile_disk can be repeated after a failure.
 class Inventory {
  public:
@@ -54,14 +61,19 @@ class Inventory {
     std::erase_if(replicas, [&](const auto& replica) { return local_.table.find(replica.key.replica_id).has_value(); });
     std::ranges::sort(replicas, {}, &StoredReplica::modified_at_s);  // The initial eviction order.
     std::map<ReplicaId, StoredReplica> replicas_in_doubt;
+    std::vector<ReplicaKey> foreign_keys;
     FTA_TRY(resolve_replicas(context_, replicas, {.aborts_uploads = true, .is_unverified = true},
                              [&](const StoredReplica& replica, ReplicaState state) {
                                if (is_in_doubt(state)) {
                                  replicas_in_doubt[replica.key.replica_id] = replica;
+                               } else if (state == ReplicaState::unknown &&
+                                          is_foreign_file(local_.store, replica.key)) {
+                                 foreign_keys.push_back(replica.key);
                                } else {
                                  insert_replica(replica, state);
                                }
                              }));
+    for (const ReplicaKey key : foreign_keys) FTA_TRY(local_.store.isolate_foreign_file(key));
     if (!replicas_in_doubt.empty()) FTA_TRY(resolve_intact_replicas(std::move(replicas_in_doubt)));
     return visit_recorded_replicas(context_, std::bind_front(&Inventory::report_missing_replicas, this));
   }

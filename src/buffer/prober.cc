@@ -87,6 +87,12 @@ void Prober::mark_unreachable(const std::string& url, const Error& error) {
   peer_added_.notify_one();
 }
 
+void Prober::request_probe(const std::string& url) {
+  const std::lock_guard lock(mutex_);
+  peers_[url].is_probe_requested = true;
+  peer_added_.notify_one();
+}
+
 std::vector<NodeMeasures> Prober::list_reference_measures() const {
   const std::lock_guard lock(mutex_);
   std::vector<NodeMeasures> references;
@@ -134,7 +140,7 @@ void Prober::update_observed_nodes() {
 
 bool Prober::is_probe_due(const Peer& peer) {
   if (peer.is_probing) return false;
-  if (peer.is_unreachable || peer.test_bytes_per_s) return true;
+  if (peer.is_unreachable || peer.is_probe_requested || peer.test_bytes_per_s) return true;
   const double now_s = get_monotonic_s();
   if (now_s < peer.probed_at_s + kMinProbeIntervalS) return false;
   return (peer.is_observed && now_s >= peer.routine_probe_at_s) ||
@@ -187,14 +193,17 @@ void Prober::send_probe(const std::string& url, const ProbeRequest& request, dou
   if (answer && answer->requested_test != TransferTest::none && !std::exchange(peer.is_testing, true)) {
     tasks_.start_task(std::bind_front(&Prober::test_transfers, this, url, answer->requested_test));
   }
+  const bool is_requested = std::exchange(peer.is_probe_requested, false);
   const bool is_disk_hung = answer && answer->is_disk_hung;
   if (response && !is_disk_hung) {
     peer.is_unreachable = false;
     probed_.notify_all();
   } else if (is_disk_hung || peer.received_at_s < started_at_s + timeout_s / 2) {
+    const Error error = response ? Error{ErrorCode::unavailable, "its disk hangs"} : response.error();
+    if (is_requested) set_unreachable(url, peer, error);
     for (StreamWatch* watch : peer.watches) {
       if (!watch->is_blocked()) continue;
-      set_unreachable(url, peer, response ? Error{ErrorCode::unavailable, "its disk hangs"} : response.error());
+      set_unreachable(url, peer, error);
       watch->stop_.request_stop();
     }
   }

@@ -83,6 +83,8 @@ class Prober {
 
   bool is_reachable(const std::string& url) const;
   void mark_unreachable(const std::string& url, const Error& error);
+  // Makes the node unreachable if its next probe fails, even if it blocks no stream.
+  void request_probe(const std::string& url);
   // Returns once all `urls` are reachable, or after `timeout_s`.
   void wait_until_reachable(const std::vector<std::string>& urls, double timeout_s) const;
 
@@ -103,6 +105,7 @@ class Prober {
     bool is_observed = false;
     bool is_slow = false;
     bool is_probing = false;
+    bool is_probe_requested = false;
     bool is_testing = false;
     double probed_at_s = 0;  // The end of the last probe.
     double routine_probe_at_s = 0;

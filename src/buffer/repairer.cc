@@ -30,7 +30,10 @@ Repairer::Repairer(node::NodeContext& context, LocalReplicas& local, ReplicaClie
     local_.probe_disk();
   }));
   threads_.push_back(run_periodically(0, std::bind_front(&Repairer::scrub_replicas, this)));
-  threads_.push_back(run_periodically(5, [this](const std::stop_token&) { trim_quarantine(); }));
+  threads_.push_back(run_periodically(5, [this](const std::stop_token&) {
+    trim_quarantine();
+    local_.store.update_foreign_file_count();
+  }));
 }
 
 void Repairer::serve_copy_requests(const std::stop_token& stop) {

@@ -47,7 +47,7 @@ class ReplicaRouter {
   std::vector<catalog::ReplicaLocation> rank_replicas(const std::vector<catalog::ReplicaLocation>& replicas) const;
 
   node::NodeContext& get_context() const { return context_; }
-  const Prober& get_prober() const { return prober_; }
+  Prober& get_prober() { return prober_; }
 
  private:
   bool is_local(NodeId node_id) const { return local_ != nullptr && node_id == context_.membership.get_node_id(); }

@@ -58,6 +58,7 @@ Result<std::optional<struct stat>> get_attributes(const fs::path& path) {
 ReplicaStore::ReplicaStore(const fs::path& data_directory, std::string cluster_id)
     : directory_(data_directory / "replicas"),
       quarantine_directory_(data_directory / "quarantine"),
+      foreign_directory_(data_directory / "foreign"),
       cluster_id_(std::move(cluster_id)) {}
 
 Status ReplicaStore::initialize_directory() {
@@ -125,6 +126,18 @@ Status ReplicaStore::quarantine_file(ReplicaKey key) {
   if (!status) return status.error().code == ErrorCode::not_found ? Status() : status;
   FTA_TRY(sync_directory(quarantine_directory_));
   return sync_name(key.replica_id);
+}
+
+Status ReplicaStore::isolate_foreign_file(ReplicaKey key) {
+  FTA_TRY(create_synced_directories(foreign_directory_));
+  FTA_TRY(rename_file(get_path(key), foreign_directory_ / format_name(key)));
+  FTA_TRY(sync_directory(foreign_directory_));
+  return sync_name(key.replica_id);
+}
+
+void ReplicaStore::update_foreign_file_count() {
+  const auto paths = list_directory(foreign_directory_);
+  foreign_file_count_ = paths ? std::ssize(*paths) : 0;
 }
 
 Status ReplicaStore::trim_quarantine(int64_t max_bytes, double max_age_s) {

@@ -48,6 +48,12 @@ class ReplicaStore {
   // Moves a replica, if it exists, to the quarantine directory.
   Status quarantine_file(ReplicaKey key);
 
+  // Moves a file whose ids this cluster can still issue to the directory `foreign`, from which nothing is unlinked.
+  Status isolate_foreign_file(ReplicaKey key);
+  // The getter does no I/O, and returns the result of the last update.
+  void update_foreign_file_count();
+  int64_t get_foreign_file_count() const { return foreign_file_count_; }
+
   // Unlinks quarantined files older than `max_age_s`, and the oldest others beyond `max_bytes` except for the newest.
   // Age is the time for which the node has run since, so that no clock step changes it. Not thread-safe.
   Status trim_quarantine(int64_t max_bytes, double max_age_s);
@@ -74,6 +80,8 @@ class ReplicaStore {
 
   const std::filesystem::path directory_;
   const std::filesystem::path quarantine_directory_;
+  const std::filesystem::path foreign_directory_;
+  std::atomic<int64_t> foreign_file_count_ = 0;
   const std::string cluster_id_;
   std::array<Shard, kShardCount> shards_;
   std::map<std::string, double> quarantine_ages_s_;  // By file name, at trimmed_at_s_.

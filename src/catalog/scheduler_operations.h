@@ -61,8 +61,9 @@ struct DriveInfo {
   DriveActivity activity = DriveActivity::idle;
   std::optional<MountInfo> mount;
   int64_t sequence_number = 0;  // Of the DriveStatus that head_position and activity are from.
+  TapeId locked_tape_id;  // What it had loaded, if its server is dead. A server that is only paused keeps the lock.
   FTA_FIELDS(DriveInfo, drive_id, library_id, is_usable, loaded_tape_id, head_position, activity, mount,
-             sequence_number)
+             sequence_number, locked_tape_id)
 };
 
 struct PoolName {

@@ -62,14 +62,18 @@ struct TapeInfo {
   std::optional<double> oldest_delete_uptime_s;
   std::optional<double> tail_since_uptime_s;
   bool has_read_backs = false;  // Some of its segments must be read before other copies of their files are dropped.
-  bool is_repack_requested = false;  // It is to be emptied, once the leader admits the repack.
-  int64_t lost_bytes = 0;            // Payload of the lost files from repack_position on, as of its last sweep.
+  bool is_repack_requested = false;       // It is to be emptied, once the leader admits the repack.
+  int64_t lost_bytes = 0;                 // Payload of the lost files from repack_position on, as of its last sweep.
+  std::vector<DriveId> failed_drive_ids;  // Of its last consecutive failed mounts, newest first.
+  int write_failure_count = 0;            // Write and erase sessions that failed since a segment was last recorded.
+  bool is_foreign = false;                // See ReportForeignCartridge.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths,
              past_end_positions, end_position, live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes,
              is_scratch, is_full, is_repacking, is_disabled, is_disputed, intact_length, oldest_delete_at_s,
              tail_since_s, retry_at_s, failed_drive_id, verified_at_s, verify_position, first_dead_position,
              repack_position, prefix_delete_at_s, last_purge_at_s, is_retired, last_purge_uptime_s,
-             oldest_delete_uptime_s, tail_since_uptime_s, has_read_backs, is_repack_requested, lost_bytes)
+             oldest_delete_uptime_s, tail_since_uptime_s, has_read_backs, is_repack_requested, lost_bytes,
+             failed_drive_ids, write_failure_count, is_foreign)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };
@@ -110,8 +114,9 @@ struct MountOrder {
   TapeId tape_id;
   std::string tape_name;
   int64_t capacity_bytes = 0;
-  bool should_stop = false;  // Finish the current file, record what is written, and end the mount.
-  FTA_FIELDS(MountOrder, mount_id, drive_id, kind, tape_id, tape_name, capacity_bytes, should_stop)
+  bool should_stop = false;               // Finish the current file, record what is written, and end the mount.
+  std::vector<DriveId> failed_drive_ids;  // See TapeInfo.
+  FTA_FIELDS(MountOrder, mount_id, drive_id, kind, tape_id, tape_name, capacity_bytes, should_stop, failed_drive_ids)
 };
 
 // Stores the changed statuses and returns the mounts of this server's drives. A running mount that is absent from the
@@ -152,8 +157,21 @@ struct EndMount {
   std::string error;            // If set, the tape is not mounted again for retry_delay_s.
   double retry_delay_s = 0;
   std::vector<int64_t> read_back_positions;  // Verify mounts: the requested read-backs that found the segment intact.
+  double backoff_s = 0;            // The delay after the fourth consecutive failure. It then doubles four times.
+  bool is_check_failure = false;   // The error came before the session, so it counts as a failed load.
+  bool is_buffer_failure = false;  // The error does not count against the tape.
   FTA_FIELDS(EndMount, mount_id, status, is_tape_full, is_tail_erased, is_verified, verify_position, error,
-             retry_delay_s, read_back_positions)
+             retry_delay_s, read_back_positions, backoff_s, is_check_failure, is_buffer_failure)
+};
+
+// Records whether the cartridge with the tape's name is another cluster's. While it is, the tape is not mounted. Its
+// copies count as lost but salvageable. Does nothing if `generation` is outdated.
+struct ReportForeignCartridge {
+  FTA_OPERATION(report_foreign_cartridge, single, Empty)
+  TapeId tape_id;
+  int64_t generation = 0;
+  bool is_foreign = false;
+  FTA_FIELDS(ReportForeignCartridge, tape_id, generation, is_foreign)
 };
 
 struct ArchiveJob {

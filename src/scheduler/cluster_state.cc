@@ -191,7 +191,7 @@ void ClusterState::apply_tape(const catalog::TapeInfo& info, double rate_weight)
   // During a rolling upgrade the catalog can lack the service times. No grace period ends until it has them.
   if (uptime_s == 0 && tape.last_purge_at_s) tape.last_purge_uptime_s = 0;
   set_membership(repacking_tape_ids, tape.tape_id, tape.is_repacking);
-  set_membership(restricted_tape_ids, tape.tape_id, tape.is_disabled || tape.retry_at_s);
+  set_membership(restricted_tape_ids, tape.tape_id, tape.is_disabled || tape.is_foreign || tape.retry_at_s);
 }
 
 void ClusterState::apply_queue(const QueueSummary& queue, double rate_weight) {
@@ -232,6 +232,7 @@ void ClusterState::apply_drives(std::vector<DriveInfo> new_drives) {
   held_tapes_.clear();
   drives = std::move(new_drives);
   libraries.clear();
+  locked_tape_ids.clear();
   usable_drive_count = 0;
   const auto hold_tape = [&](TapeId tape_id, const DriveInfo& drive) -> TapeState* {
     const auto entry = tapes.find(tape_id);
@@ -246,6 +247,7 @@ void ClusterState::apply_drives(std::vector<DriveInfo> new_drives) {
     library.usable_drive_count += drive.is_usable;
     library.idle_drive_count += drive.is_usable && !drive.mount;
     hold_tape(drive.loaded_tape_id, drive);
+    if (drive.locked_tape_id) locked_tape_ids.insert(drive.locked_tape_id);
     if (TapeState* tape = drive.mount ? hold_tape(drive.mount->tape_id, drive) : nullptr) {
       tape->used_at_s = now_s;
       if (drive.mount->kind == MountKind::write) tape->is_repack_target = drive.mount->is_repack;
@@ -259,7 +261,7 @@ const TapeState* ClusterState::find_tape(TapeId tape_id) const {
 }
 
 bool ClusterState::is_mountable(const TapeState& tape) const {
-  if (tape.is_disabled || tape.retry_at_s.value_or(now_s) > now_s) return false;
+  if (tape.is_disabled || tape.is_foreign || tape.retry_at_s.value_or(now_s) > now_s) return false;
   return count_usable_drives(tape.library_id) > 0;
 }
 

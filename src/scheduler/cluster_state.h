@@ -46,7 +46,7 @@ struct TapeState : catalog::TapeInfo {
     return is_repacking && lost_bytes > 0 && live_bytes - repack_position <= lost_bytes;
   }
   // False if the catalog refuses to write or erase it.
-  bool is_modifiable() const { return !is_disabled && !is_disputed; }
+  bool is_modifiable() const { return !is_disabled && !is_disputed && !is_foreign; }
   bool is_appendable() const { return !is_full && is_modifiable() && !is_being_reclaimed(); }
 };
 
@@ -97,7 +97,7 @@ class ClusterState {
   void apply_view(catalog::SchedulerView view);
 
   const TapeState* find_tape(TapeId tape_id) const;
-  // False while the tape is disabled, waits for a retry, or has no usable drive in its library.
+  // False while the tape is disabled or foreign, waits for a retry, or has no usable drive in its library.
   bool is_mountable(const TapeState& tape) const;
   bool has_spare_drives(LibraryId library_id) const;
   int count_usable_drives(LibraryId library_id) const;
@@ -120,7 +120,8 @@ class ClusterState {
   std::unordered_map<TapeId, TapeState> tapes;
   // Indexes of `tapes`, so that a tick need not visit every recall queue to find these few.
   std::set<TapeId> repacking_tape_ids;
-  std::set<TapeId> restricted_tape_ids;  // Disabled, or with a retry time.
+  std::set<TapeId> restricted_tape_ids;  // Disabled, foreign, or with a retry time.
+  std::set<TapeId> locked_tape_ids;      // See DriveInfo::locked_tape_id.
   std::map<PoolId, PoolState> pools;
   std::map<LibraryId, LibraryState> libraries;
   // The usable drives, plus those that failed recently: an outage counts as permanent only as it lasts.

@@ -30,6 +30,19 @@ double get_unload_cost_s(const ClusterState& state, const DriveInfo& drive) {
          model.cycle_s * (is_needed_again ? 1 + recency : recency / 4);
 }
 
+// The usable drives in which the tape's last mounts failed. At least one usable drive of its library is not among them.
+std::vector<DriveId> list_avoided_drives(const ClusterState& state, const TapeState& tape) {
+  std::vector<DriveId> drive_ids;
+  const auto add_drive = [&](DriveId drive_id) {
+    const auto drive = std::ranges::find(state.drives, drive_id, &DriveInfo::drive_id);
+    if (drive == state.drives.end() || !drive->is_usable || std::ranges::count(drive_ids, drive_id) > 0) return;
+    if (std::ssize(drive_ids) + 1 < state.count_usable_drives(tape.library_id)) drive_ids.push_back(drive_id);
+  };
+  if (tape.failed_drive_id) add_drive(tape.failed_drive_id);
+  std::ranges::for_each(tape.failed_drive_ids, add_drive);
+  return drive_ids;
+}
+
 using RankedDemand = std::pair<double, const Demand*>;
 
 class DriveAssigner {
@@ -149,8 +162,9 @@ class DriveAssigner {
     const int usable_count = state_.libraries.at(tape.library_id).usable_drive_count;
     const bool is_background = demand.priority < kBackgroundPriority && tape.drive == nullptr;
     if (is_background && std::ssize(drives) <= usable_count / 4) return false;
+    const std::vector<DriveId> avoided_ids = list_avoided_drives(state_, tape);
     const auto has_failed = [&](const DriveInfo* drive) {
-      return drive->drive_id == tape.failed_drive_id && usable_count > 1;
+      return std::ranges::count(avoided_ids, drive->drive_id) > 0;
     };
     const auto drive = std::find_if(drives.rbegin(), drives.rend(), [&](const DriveInfo* candidate) {
       return tape.drive != nullptr ? candidate == tape.drive : !has_failed(candidate);

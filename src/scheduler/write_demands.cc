@@ -18,6 +18,15 @@ constexpr double kRewritesPerRead = 1.25;  // Write mounts per pool. Above 1, so
 constexpr double kMaxOutageWaitS = 600;
 constexpr double kMaxOutageWaitFraction = 0.03;  // Of reclaim_deadline_s.
 
+// A tape that has failed this often no longer keeps writes from the tapes in their grace period.
+constexpr int64_t kMaxFailureCount = 8;
+
+// The evidence that a write mount of `tape` would fail.
+int64_t count_failures(const ClusterState& state, const TapeState& tape) {
+  const bool may_be_locked = tape.drive == nullptr && state.locked_tape_ids.contains(tape.tape_id);
+  return may_be_locked + std::max<int64_t>(tape.write_failure_count, std::ssize(tape.failed_drive_ids));
+}
+
 bool has_space(const TapeState& tape, int64_t file_bytes) {
   return tape.get_free_bytes() >= get_framed_bytes(file_bytes);
 }
@@ -131,9 +140,10 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
 
   const auto is_suitable = [&](const TapeState* tape) {
     return has_space(*tape, queue.max_file_bytes) && can_repack_after_write(state, *tape, 2, is_repack) &&
-           (tape->is_scratch || !state.recall_queues.contains(tape->tape_id));
+           (tape->is_scratch || !state.recall_queues.contains(tape->tape_id)) &&
+           count_failures(state, *tape) < kMaxFailureCount;
   };
-  std::vector<std::pair<std::array<int64_t, 9>, const TapeState*>> ranked_tapes;
+  std::vector<std::pair<std::array<int64_t, 10>, const TapeState*>> ranked_tapes;
   // Each scratch tape comes from the library that has the most left, so that all libraries stay able to take writes.
   std::unordered_map<LibraryId, int> scratch_counts;
   for (const TapeState* tape : pool.tapes) scratch_counts[tape->library_id] += tape->is_scratch;
@@ -153,9 +163,10 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
     const int library_scratch_count =
         tape->is_scratch && pool.library_ids.size() > 1 ? scratch_counts[tape->library_id]-- : 0;
     const int64_t grace_left_ms = std::ceil(1000 * get_grace_left_s(state, *tape));
-    ranked_tapes.push_back({{!is_suitable(tape), grace_left_ms, is_small, tape->drive == nullptr, tape->is_scratch,
-                             !is_same_kind, -preferred_bytes, -library_scratch_count, tape->tape_id.value},
-                            tape});
+    ranked_tapes.push_back(
+        {{!is_suitable(tape), grace_left_ms, count_failures(state, *tape), is_small, tape->drive == nullptr,
+          tape->is_scratch, !is_same_kind, -preferred_bytes, -library_scratch_count, tape->tape_id.value},
+         tape});
   }
   const size_t sorted_count = std::min<size_t>(ranked_tapes.size(), state.usable_drive_count + space.spare_count);
   std::ranges::partial_sort(ranked_tapes, ranked_tapes.begin() + sorted_count);

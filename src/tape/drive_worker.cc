@@ -19,14 +19,19 @@ constexpr double kEndMountTimeoutS = 5;
 constexpr double kRetryDelayS = 1;
 constexpr double kOperatorRetryDelayS = 600;  // For a cartridge that stays unusable until an operator acts.
 
-// True if the tape's previous mount failed too, and in another drive if the library has one.
-bool is_failure_confirmed(const Mount& mount) {
+bool has_failed_in_other_drive(const catalog::MountOrder& order) {
+  return std::ranges::count(order.failed_drive_ids, order.drive_id) < std::ssize(order.failed_drive_ids);
+}
+
+// True if the tape's previous mount failed too, and in another drive if the library has one. An I/O error is often
+// transient, and needs two such mounts.
+bool is_failure_confirmed(const Mount& mount, const TapeFinding& finding) {
+  if (mount.order.failed_drive_ids.size() < (finding.is_io_error ? 2 : 1)) return false;
   int drive_count = 0;
   for (const NodeConfig& node : mount.context.config.nodes) {
     if (node.role == Role::tape && node.library == mount.context.node.library) drive_count += node.drive_count;
   }
-  const DriveId failed_drive_id = mount.mounted.tape.failed_drive_id;
-  return failed_drive_id && (failed_drive_id != mount.order.drive_id || drive_count == 1);
+  return drive_count == 1 || has_failed_in_other_drive(mount.order);
 }
 
 // A read can go on after a loss, because every segment is verified against the catalog by itself.
@@ -35,24 +40,28 @@ Status admit_tape(Mount& mount, bool will_write) {
   const catalog::TapeInfo& tape = mount.mounted.tape;
   const TapeFinding finding =
       FTA_TRY(check_tape(mount.drive, mount.context.config.cluster_id, mount.mounted, will_write));
+  if (is_foreign_cartridge(mount.context, finding)) {
+    FTA_TRY(mount.call_blocking_drive(catalog::ReportForeignCartridge{tape.tape_id, tape.generation, true}));
+    return make_error(ErrorCode::fenced, "{}", finding.detail);
+  }
   const bool has_conflict = finding.kind == Kind::catalog_conflict;
   if (has_conflict) FTA_TRY(resolve_catalog_conflict(mount.context, tape.tape_id, finding));
   if (tape.is_disputed || has_conflict) {
     // The cartridge memory stays as it is, for the comparison with whichever record turns out to be right.
     return will_write ? make_error(ErrorCode::fenced, "the records of tape {} are disputed", tape.name) : Status{};
   }
-  if (finding.kind == Kind::consistent) {
+  const bool is_reported = tape.intact_length && *tape.intact_length <= finding.intact_length;
+  if (finding.kind == Kind::unreadable && !is_reported && !is_failure_confirmed(mount, finding)) {
+    return make_error(ErrorCode::io_error, "{}", finding.detail);
+  }
+  if (finding.kind == Kind::consistent || (finding.kind == Kind::unreadable && tape.end_position == 0)) {
     // The memory gets a new generation only once the previous one's data is gone; see has_missed_writes.
     const std::optional<CartridgeMemory> memory = mount.drive.get_device().read_memory();
     const bool has_old_tail = memory && memory->label.generation < tape.generation &&
                               FTA_TRY(mount.drive.get_device().get_end_of_data()) > tape.end_position;
     return has_old_tail ? Status{} : mount.update_memory();
   }
-  const bool is_reported = tape.intact_length && *tape.intact_length <= finding.intact_length;
   if (!is_reported && tape.end_position > 0) {
-    if (finding.kind == Kind::unreadable && !is_failure_confirmed(mount)) {
-      return make_error(ErrorCode::io_error, "{}", finding.detail);
-    }
     spdlog::error("tape {} has lost the data after position {}: mount_id={}: {}", tape.name, finding.intact_length,
                   mount.order.mount_id, finding.detail);
     FTA_TRY(mount.call_blocking_drive(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length,
@@ -75,17 +84,20 @@ Status run_mount(Mount& mount) {
   FTA_FAULT_POINT("mount.after_begin");
   if (kind == MountKind::verify) mount.drive.get_checked_state() = {};
   const bool will_write = kind == MountKind::write || kind == MountKind::erase;
-  FTA_TRY(admit_tape(mount, will_write));
+  const Status admission = admit_tape(mount, will_write);
+  mount.outcome.is_check_failure = !admission;
+  FTA_TRY(admission);
   if (will_write) return run_write_session(mount);
   return kind == MountKind::read ? run_read_session(mount) : run_verify_session(mount);
 }
 
 }  // namespace
 
-DriveWorker::DriveWorker(node::NodeContext& context, buffer::ReplicaClient& replicas, const SessionLimits& limits,
-                         std::unique_ptr<Drive> drive)
+DriveWorker::DriveWorker(node::NodeContext& context, buffer::ReplicaClient& replicas, BufferMonitor& buffer_monitor,
+                         const SessionLimits& limits, std::unique_ptr<Drive> drive)
     : context_(context),
       replicas_(replicas),
+      buffer_monitor_(buffer_monitor),
       limits_(limits),
       drive_(std::move(drive)),
       thread_([this](const std::stop_token& shutdown) { run_assignments(shutdown); }) {}
@@ -110,6 +122,18 @@ void DriveWorker::apply_order(const catalog::MountOrder* order) {
   if (order->should_stop) assignment_.stop.request_stop();
 }
 
+void DriveWorker::set_cut_off(bool is_cut_off) {
+  is_cut_off_ = is_cut_off;
+  update_faulty_flag();
+  const std::scoped_lock lock(mutex_);
+  if (is_cut_off) assignment_.stop.request_stop();
+}
+
+void DriveWorker::update_faulty_flag() {
+  const std::scoped_lock lock(mutex_);
+  drive_->set_faulty(is_cut_off_ || is_suspended());
+}
+
 void DriveWorker::run_assignments(const std::stop_token& shutdown) {
   while (!shutdown.stop_requested()) {
     drive_->set_activity(catalog::DriveActivity::idle);
@@ -120,7 +144,7 @@ void DriveWorker::run_assignments(const std::stop_token& shutdown) {
     } else if (drive_->get_device().is_cartridge_requested()) {
       unload();
     }
-    drive_->set_faulty(get_monotonic_s() < suspended_until_s_);
+    update_faulty_flag();
   }
 }
 
@@ -135,8 +159,14 @@ void DriveWorker::execute_assignment(const Assignment& assignment, const std::st
   const catalog::MountOrder& order = assignment.order;
   spdlog::debug("{} mount of tape {} in drive {}: mount_id={}", get_name(order.kind), order.tape_name,
                 drive_->get_drive_name(), order.mount_id);
-  Mount mount{
-      context_, replicas_, limits_, *drive_, order, assignment.stop.get_token(), assignment.revocation.get_token()};
+  Mount mount{context_,
+              replicas_,
+              buffer_monitor_,
+              limits_,
+              *drive_,
+              order,
+              assignment.stop.get_token(),
+              assignment.revocation.get_token()};
   mount.outcome.mount_id = order.mount_id;
   const Status status = run_mount(mount).and_then([&] { return mount.check_not_revoked(); });
   if (shutdown.stop_requested()) return;
@@ -157,12 +187,16 @@ void DriveWorker::record_failure(Mount& mount, const Error& error) {
   if (error.code == ErrorCode::fenced) return;
   mount.outcome.error = error.message;
   mount.outcome.retry_delay_s = error.code == ErrorCode::precondition_failed ? kOperatorRetryDelayS : kRetryDelayS;
+  mount.outcome.backoff_s = std::max(kRetryDelayS, context_.config.settings.get_cycle_s());
+  mount.outcome.is_buffer_failure = error.code == ErrorCode::unavailable;
   // buffer_full is what a full library disk reports.
   if (error.code != ErrorCode::io_error && error.code != ErrorCode::buffer_full) return;
-  if (const double suspension_s = health_.record_failure(mount.order.tape_id); suspension_s > 0) {
+  if (has_failed_in_other_drive(mount.order)) return;
+  const bool was_failing = !mount.order.failed_drive_ids.empty();
+  if (const double suspension_s = health_.record_failure(mount.order.tape_id, was_failing); suspension_s > 0) {
     spdlog::error("drive {} is out of service for {} s after repeated errors", drive_->get_drive_name(), suspension_s);
     suspended_until_s_ = get_monotonic_s() + suspension_s;
-    drive_->set_faulty(true);
+    update_faulty_flag();
   }
 }
 

@@ -84,7 +84,11 @@ Result<TapeFinding> check_recent_headers(catalog::Catalog& catalog, const Librar
 Result<TapeFinding> inspect_cartridge(node::NodeContext& context, const LibraryConfig& library, const TapeInfo& tape) {
   const Result<CartridgeState> state =
       read_optional_file(get_memory_path(library.directory, tape.name), CartridgeState{}, read_cartridge_state);
-  const std::optional<CartridgeMemory> memory = state ? state->memory : std::nullopt;
+  std::optional<CartridgeMemory> memory = state ? state->memory : std::nullopt;
+  if (tape.is_foreign) {  // A mount can have found that from the label alone.
+    const Result<CartridgeReader> reader = CartridgeReader::open(get_tape_path(library.directory, tape.name));
+    if (reader && reader->get_label().cluster_id != context.config.cluster_id) memory = {reader->get_label(), 0};
+  }
   const Result<int64_t> size = get_end_of_data(library, tape);
   const auto find_conflict = [&](const TapeInfo& record) {
     return memory ? find_catalog_conflict(*memory, context.config.cluster_id, record) : std::nullopt;
@@ -179,8 +183,11 @@ class LibraryAudit {
 
 }  // namespace
 
+bool is_foreign_cartridge(const node::NodeContext& context, const TapeFinding& finding) {
+  return finding.kind == Kind::catalog_conflict && finding.seen.label.cluster_id != context.config.cluster_id;
+}
+
 Status resolve_catalog_conflict(node::NodeContext& context, TapeId tape_id, const TapeFinding& conflict) {
-  if (conflict.seen.label.cluster_id != context.config.cluster_id) context.membership.halt_cluster(conflict.detail);
   const auto [tape, is_stale] = FTA_TRY(context.get_catalog().call(catalog::CheckTapeRecords{tape_id}));
   if (!is_stale && find_catalog_conflict(conflict.seen, context.config.cluster_id, tape)) {
     context.membership.halt_cluster(conflict.detail);
@@ -192,6 +199,12 @@ Status resolve_catalog_conflict(node::NodeContext& context, TapeId tape_id, cons
 Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
   return visit_tapes(context.get_catalog(), library, [&](const TapeInfo& tape) -> Status {
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context, library, tape));
+    const bool is_foreign = is_foreign_cartridge(context, finding);
+    if (is_foreign != tape.is_foreign && finding.kind != Kind::inaccessible) {
+      if (is_foreign) spdlog::error("{}", finding.detail);
+      FTA_TRY(context.get_catalog().call(catalog::ReportForeignCartridge{tape.tape_id, tape.generation, is_foreign}));
+    }
+    if (is_foreign) return {};
     if (finding.kind == TapeFinding::Kind::catalog_conflict) {
       return resolve_catalog_conflict(context, tape.tape_id, finding);
     }

@@ -7,11 +7,15 @@
 
 namespace fta::tape {
 
-// Halts the cluster (R7), unless damage to the records of this one tape explains `conflict` (R10). The caller must then
-// treat the tape as disputed.
+// Such a cartridge says nothing about the catalog's age, so it is isolated, and halts no node.
+bool is_foreign_cartridge(const node::NodeContext& context, const TapeFinding& finding);
+
+// For a cartridge of this cluster. Halts the cluster (R7), unless damage to the records of this one tape explains
+// `conflict` (R10). The caller must then treat the tape as disputed.
 Status resolve_catalog_conflict(node::NodeContext& context, TapeId tape_id, const TapeFinding& conflict);
 
-// Reports missing and short tapes to the catalog (R8), and resolves the conflict of each cartridge that is ahead of it.
+// Reports missing, short and foreign tapes to the catalog (R8), and resolves the conflict of each cartridge that is
+// ahead of it.
 Status scan_library(node::NodeContext& context, const LibraryConfig& library);
 
 // Changes nothing. Covers the whole library, so any one of its servers can be asked. Fails with `cancelled` after

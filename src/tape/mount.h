@@ -6,6 +6,7 @@
 #include "buffer/replica_client.h"
 #include "common/clock.h"
 #include "node/context.h"
+#include "tape/buffer_monitor.h"
 #include "tape/chunk_queue.h"
 #include "tape/drive.h"
 #include "tape/session_limits.h"
@@ -15,6 +16,7 @@ namespace fta::tape {
 struct Mount {
   node::NodeContext& context;
   buffer::ReplicaClient& replicas;
+  BufferMonitor& buffer_monitor;
   const SessionLimits& limits;
   Drive& drive;
   const catalog::MountOrder order;

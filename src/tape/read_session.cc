@@ -163,6 +163,7 @@ class ReadSession {
     }
     spdlog::info("no buffer space for {} bytes: mount_id={} file_id={}: {}", job.segment.size, mount_.order.mount_id,
                  job.segment.file_id, error.message);
+    if (published_count_ == 0) mount_.buffer_monitor.record_blocked_work();
     refused_sizes_[job.space_class] = job.segment.size;
     std::erase_if(queued_, [&](const RecallJob& queued_job) { return !can_buffer_file(queued_job); });
   }

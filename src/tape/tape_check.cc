@@ -7,6 +7,15 @@ namespace {
 
 using Kind = TapeFinding::Kind;
 
+// Fails with `error` unless that can be the cartridge's fault.
+Result<TapeFinding> describe_unreadable_record(const std::string& record, const Error& error, int64_t intact_length) {
+  if (error.code != ErrorCode::corrupt && error.code != ErrorCode::io_error) return tl::unexpected(error);
+  return TapeFinding{.kind = Kind::unreadable,
+                     .detail = record + ": " + error.message,
+                     .intact_length = intact_length,
+                     .is_io_error = error.code == ErrorCode::io_error};
+}
+
 Result<TapeFinding> check_label(Drive& drive, const Label& expected, const catalog::TapeInfo& tape) {
   const bool is_label_recorded = tape.end_position > 0;
   if (FTA_TRY(drive.get_device().get_end_of_data()) < kLabelBytes) {
@@ -16,9 +25,11 @@ Result<TapeFinding> check_label(Drive& drive, const Label& expected, const catal
   FTA_TRY(drive.locate(0));
   const Result<Label> label = read_label(drive.make_source());
   if (!label) {
-    if (label.error().code != ErrorCode::corrupt) return tl::unexpected(label.error());
-    // A crash can tear a label that was never recorded.
-    return is_label_recorded ? TapeFinding{Kind::unreadable, "label: " + label.error().message} : TapeFinding{};
+    const TapeFinding finding = FTA_TRY(describe_unreadable_record("label", label.error(), 0));
+    // A crash can tear a label that was never recorded, and a failed write can make it unreadable.
+    const std::optional<CartridgeMemory> memory = drive.get_device().read_memory();
+    const bool is_explained = !finding.is_io_error || (memory && memory->label.tape_id == tape.tape_id);
+    return !is_label_recorded && is_explained ? TapeFinding{} : finding;
   }
   if (auto conflict = find_catalog_conflict({*label, 0}, expected.cluster_id, tape)) {
     return TapeFinding{Kind::catalog_conflict, *conflict, 0, {*label, 0}};
@@ -39,11 +50,12 @@ Result<TapeFinding> check_last_trailer(Drive& drive, const catalog::MountedTape&
   if (end_position <= kLabelBytes || drive.get_checked_state().end_position == end_position) return TapeFinding{};
   FTA_TRY(drive.locate(end_position - kTrailerBytes));
   const Result<FileHeader> trailer = read_trailer(drive.make_source());
-  if (!trailer && trailer.error().code != ErrorCode::corrupt) return tl::unexpected(trailer.error());
   if (!trailer || trailer->file_id != mounted.last_file_id) {
-    return TapeFinding{trailer ? Kind::loss : Kind::unreadable,
-                       fmt::format("no trailer of file {} ends at position {}", mounted.last_file_id, end_position),
-                       get_intact_length(end_position - 1, drive.get_device().read_memory(), mounted.tape)};
+    const std::string detail =
+        fmt::format("no trailer of file {} ends at position {}", mounted.last_file_id, end_position);
+    const int64_t length = get_intact_length(end_position - 1, drive.get_device().read_memory(), mounted.tape);
+    return trailer ? TapeFinding{Kind::loss, detail, length}
+                   : describe_unreadable_record(detail, trailer.error(), length);
   }
   drive.get_checked_state().end_position = end_position;
   return TapeFinding{};

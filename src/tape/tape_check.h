@@ -29,7 +29,8 @@ struct TapeFinding {
   Kind kind = Kind::consistent;
   std::string detail;
   int64_t intact_length = 0;
-  CartridgeMemory seen;  // For catalog_conflict: what the memory or the label says.
+  CartridgeMemory seen;      // For catalog_conflict: what the memory or the label says.
+  bool is_io_error = false;  // For unreadable: the read failed, instead of returning wrong bytes.
 };
 
 // Checks the cartridge memory, the label, the length and, if `will_write`, the last trailer. Does not read again what

@@ -53,11 +53,15 @@ class RunningTapeServer final : public TapeServer {
       const std::string name = get_drive_name(context.node, index);
       auto device = std::make_unique<SimulatedDrive>(name, library.directory, settings, shutdown_.get_token());
       auto drive = std::make_unique<Drive>(drive_ids[index], name, std::move(device), [this] { request_sync(); });
-      workers_.try_emplace(drive_ids[index], context, replicas_, limits, std::move(drive));
+      workers_.try_emplace(drive_ids[index], context, replicas_, buffer_monitor_, limits, std::move(drive));
     }
     context.membership.set_reporter([this](catalog::NodeReport& report) { fill_report(report); });
     request_sync();
     sync_thread_ = run_periodically(kMinSyncIntervalS, [this](const std::stop_token& stop) { follow_drives(stop); });
+    monitor_thread_ = run_periodically(settings.heartbeat_interval_s, [this](const std::stop_token&) {
+      const bool is_cut_off = buffer_monitor_.update_suspension();
+      for (auto& [drive_id, worker] : workers_) worker.set_cut_off(is_cut_off);
+    });
     scan_thread_ = run_periodically(0, [&context, &library](const std::stop_token& stop) {
       const double requested_at_s = get_unix_time_s();
       // Random, or libraries that started together would all list their tapes at the same moments.
@@ -138,9 +142,11 @@ class RunningTapeServer final : public TapeServer {
       worker.get_drive().add_counters(counters);
       if (!report.drives.emplace_back(worker.get_drive().get_status()).is_faulty) continue;
       ++faulty_count;
+      if (!worker.is_suspended()) continue;
       report.alarms.push_back(
           fmt::format("drive {} is out of service after repeated errors", worker.get_drive().get_drive_name()));
     }
+    if (const auto alarm = buffer_monitor_.get_alarm()) report.alarms.push_back(*alarm);
     faulty_drives_.Set(faulty_count);
     for (const auto& [key, value] : counters) {
       report.counters[key] = value;
@@ -169,6 +175,7 @@ class RunningTapeServer final : public TapeServer {
                                           .Register(context_.metrics)
                                           .Add({});
   buffer::ReplicaClient replicas_;
+  BufferMonitor buffer_monitor_{replicas_.get_router()};
   std::stop_source shutdown_;
   catalog::WakeUps::Listener listener_{context_.membership.get_wake_ups(), catalog::WakeUp::mounts};
   // Of the last successful sync.
@@ -183,6 +190,7 @@ class RunningTapeServer final : public TapeServer {
   std::map<DriveId, int64_t> synced_sequence_numbers_;
   std::map<DriveId, DriveWorker> workers_;
   std::jthread sync_thread_;
+  std::jthread monitor_thread_;
   std::jthread scan_thread_;
 };
 

@@ -124,7 +124,7 @@ DECLARE
   write_mount_cost CONSTANT int := 70;
 BEGIN
   RETURN (SELECT (SELECT read_cost FROM libraries WHERE library_id = tapes.library_id)
-                 + get_unreadable_cost() * (is_disabled OR coalesce(retry_at_s > get_time(), false))::int
+                 + get_unreadable_cost() * (is_disabled OR is_foreign OR coalesce(retry_at_s > get_time(), false))::int
                  - loaded_discount * EXISTS (SELECT FROM drives WHERE loaded_tape_id = id)::int
                  - queued_discount * EXISTS (SELECT FROM recall_jobs WHERE tape_id = id)::int
                  + write_mount_cost * EXISTS (SELECT FROM mounts WHERE tape_id = id AND kind = 'write')::int

@@ -84,6 +84,7 @@ BEGIN
     UNION ALL SELECT * FROM dispute_alarms
     UNION ALL SELECT 'cluster', message FROM name_alarms
     UNION ALL SELECT 'cluster', message FROM migration_alarms
+    UNION ALL SELECT 'cluster', list_tape_alarms()
     UNION ALL SELECT * FROM disk_alarms
     UNION ALL SELECT * FROM backup_alarms
     UNION ALL SELECT * FROM member_alarms

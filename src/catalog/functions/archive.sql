@@ -310,7 +310,7 @@ BEGIN
            has_recall_job OR is_waiting IS NOT NULL OR is_migrating
            OR (NOT is_complete AND is_on_disk IS NOT TRUE) needs_reconcile
     FROM file_states, LATERAL (SELECT is_archived OR count(*) = cardinality(pool_ids) is_complete FROM segments
-                               WHERE file_id = file_states.file_id
+                               WHERE file_id = file_states.file_id AND copy_number <= cardinality(pool_ids)
                                      AND (NOT is_migrating OR has_copies_of_class(file_id))) copies
     WHERE has_key(file_id, segment.file_id) AND (size, adler32) = (segment.size, segment.adler32) LIMIT 1) state;
   IF ids.match_count <> cardinality(live) THEN
@@ -351,6 +351,7 @@ BEGIN
   UPDATE tapes SET past_end_positions = '{}',  -- The mount has written this generation to the cartridge memory.
                    end_position = new_end_position, last_file_id = (request->'segments'->-1->>'file_id')::bigint,
                    is_scratch = is_scratch AND cardinality(written) = 0,
+                   write_failure_count = CASE cardinality(written) WHEN 0 THEN write_failure_count ELSE 0 END,
                    live_file_count = live_file_count + total.live_count,
                    live_bytes = live_bytes + total.live_bytes, dead_bytes = dead_bytes + total.dead_bytes,
                    max_file_bytes = greatest(max_file_bytes, total.max_file_bytes),

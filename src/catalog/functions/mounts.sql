@@ -61,7 +61,7 @@ BEGIN
   RETURN to_jsonb(ARRAY(
     SELECT (SELECT jsonb_build_object(
               'mount_id', mount_id, 'drive_id', drive_id, 'kind', kind, 'tape_id', tape_id, 'tape_name', name,
-              'capacity_bytes', capacity_bytes,
+              'capacity_bytes', capacity_bytes, 'failed_drive_ids', failed_drive_ids,
               'should_stop', should_stop OR is_disabled
               OR (kind = 'write' AND (is_repacking OR intact_length IS NOT NULL))
                              OR (kind = 'write' AND is_retired)
@@ -136,9 +136,11 @@ CREATE FUNCTION end_mount(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   mount mounts;
   has_failed boolean := request->>'error' <> '';
+  has_succeeded boolean;
 BEGIN
   SELECT * INTO mount FROM mounts WHERE has_key(mount_id, (request->>'mount_id')::bigint) FOR UPDATE;
   IF NOT FOUND THEN RETURN '{}'; END IF;
+  has_succeeded := mount.has_begun AND has_failed IS NOT TRUE;
   PERFORM remove_mounts(ARRAY[mount.mount_id]);
   IF (request->'is_tail_erased')::boolean THEN PERFORM finish_suffix_repack(mount.tape_id); END IF;
   UPDATE tapes SET is_full = is_full OR ((request->'is_tape_full')::boolean AND NOT is_scratch),
@@ -148,11 +150,11 @@ BEGIN
                    verified_at_s = CASE WHEN (request->'is_verified')::boolean THEN get_time() ELSE verified_at_s END,
                    verify_position = CASE WHEN (request->'is_verified')::boolean THEN 0
                                           ELSE greatest(verify_position, (request->'verify_position')::bigint) END,
-                   retry_at_s = CASE WHEN has_failed THEN get_time() + (request->'retry_delay_s')::float8 END,
-                   failed_at_s = CASE WHEN has_failed THEN get_time() END,
-                   failed_load_count = CASE WHEN mount.has_begun THEN 0 ELSE failed_load_count + has_failed::int END,
-                   failed_drive_id = CASE WHEN has_failed THEN mount.drive_id END
+                   retry_at_s = NULL, failed_at_s = NULL, failed_drive_id = NULL,
+                   failed_load_count = CASE WHEN has_succeeded THEN 0 ELSE failed_load_count END,
+                   failed_drive_ids = CASE WHEN has_succeeded THEN '{}' ELSE failed_drive_ids END
   WHERE has_key(tape_id, mount.tape_id) AND mount.kind <> 'unload';
+  IF has_failed AND mount.kind <> 'unload' THEN PERFORM record_mount_failure(mount, request); END IF;
   IF mount.kind = 'read' THEN PERFORM invalidate_min_file_bytes(mount.tape_id); END IF;
   PERFORM confirm_read_backs(mount.tape_id, select_ids(request, '$.read_back_positions[*]'));
   PERFORM store_drive_status(request->'status');

@@ -57,6 +57,7 @@ DECLARE
   tape tapes;
   failure_count int;
   is_second_error boolean;
+  is_prefetch boolean;
 BEGIN
   IF mount.mount_id IS NULL THEN RETURN make_fenced_error('mount'); END IF;
   SELECT * INTO file FROM files WHERE file_id = (request->>'file_id')::bigint FOR UPDATE;
@@ -72,17 +73,21 @@ BEGIN
   WHERE file_id = file.file_id AND failed_mount_id IS DISTINCT FROM mount.mount_id
   RETURNING attempt_count, cardinality(array_positions(read_error_tape_ids, mount.tape_id)) % 2 = 0
   INTO failure_count, is_second_error;
+  is_prefetch := mount.kind = 'read' AND NOT EXISTS (SELECT FROM recall_jobs WHERE file_id = file.file_id);
   -- One error can be the drive's fault, so a copy is marked damaged only after its own second: within one recall job,
-  -- or, for a verification, which has no job, in consecutive failed mounts of its tape.
+  -- or, for a verification or a prefetch, which have no job, in consecutive failed mounts of its tape.
   IF (request->'is_data_wrong')::boolean OR is_second_error
-     OR (mount.kind = 'verify' AND tape.failed_drive_id IS NOT NULL AND tape.read_error_file_id = file.file_id
-         AND tape.read_error_mount_id <> mount.mount_id) THEN
+     OR ((mount.kind = 'verify' OR is_prefetch) AND tape.failed_drive_id IS NOT NULL
+         AND tape.read_error_file_id = file.file_id AND tape.read_error_mount_id <> mount.mount_id) THEN
     IF NOT segment.is_damaged THEN
       UPDATE segments SET is_damaged = true WHERE file_id = file.file_id AND copy_number = segment.copy_number;
       PERFORM start_sweep(mount.tape_id);
     END IF;
     IF failure_count IS NOT NULL THEN PERFORM queue_recalls(ARRAY[file.file_id], true); END IF;
     PERFORM reconcile_locked_files(ARRAY[file.file_id]);
+  ELSIF is_prefetch THEN  -- Nothing else would read the copy again.
+    UPDATE segments SET is_read_back = NULL WHERE file_id = file.file_id AND copy_number = segment.copy_number;
+    PERFORM request_read_backs(ARRAY[file.file_id], ARRAY[mount.tape_id]);
   END IF;
   IF failure_count >= 6 THEN
     DELETE FROM recall_jobs WHERE file_id = file.file_id;
@@ -109,7 +114,9 @@ BEGIN
 END $$;
 
 CREATE VIEW unloadable_tapes AS
-SELECT tape_id, failed_at_s FROM tapes WHERE failed_at_s IS NOT NULL AND failed_load_count >= 4;
+SELECT tape_id, failed_at_s FROM tapes
+WHERE failed_at_s IS NOT NULL AND failed_load_count >= get_failing_mount_count() AND NOT is_foreign
+UNION ALL SELECT tape_id, 'infinity' FROM tapes WHERE is_foreign;
 
 -- True if each healthy copy is on a disabled tape, or on an unloadable one that was tried after the job was queued.
 CREATE FUNCTION has_no_loadable_copy(job recall_jobs) RETURNS boolean LANGUAGE plpgsql STABLE AS $$

@@ -96,6 +96,7 @@ BEGIN
       SELECT drive_id, library_id, sequence_number, activity, head_position,
              is_up AND NOT is_faulty AND is_alive is_usable,
              CASE WHEN is_alive THEN loaded_tape_id END loaded_tape_id,
+             CASE WHEN NOT is_alive THEN loaded_tape_id END locked_tape_id,
              (SELECT mounts FROM mounts WHERE drive_id = drives.drive_id) mount
       FROM drives, LATERAL (SELECT (SELECT is_alive FROM nodes WHERE node_id = drives.node_id) OFFSET 0) node
       WHERE drive_id = ANY (drive_ids) ORDER BY drive_id) drive));
@@ -134,9 +135,18 @@ CREATE FUNCTION reroute_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS
 DECLARE
   id int := request->>'tape_id';
   max_job_count CONSTANT int := 2000;
-  file_ids bigint[] := ARRAY(SELECT file_id FROM recall_jobs job
-                             WHERE tape_id = id AND (SELECT count(*) FROM segments WHERE file_id = job.file_id) > 1
-                             ORDER BY position LIMIT max_job_count);
+  -- Jobs that cannot move must not count against max_job_count, or they would hide the others in every call.
+  file_ids bigint[] := ARRAY(
+    WITH alternatives AS (
+      SELECT file_id, position, other.tape_id
+      FROM recall_jobs job, LATERAL (SELECT tape_id FROM segments WHERE file_id = job.file_id OFFSET 0) other
+      WHERE job.tape_id = id AND other.tape_id <> id ORDER BY position)
+    SELECT file_id FROM alternatives
+    WHERE tape_id = ANY (ARRAY(SELECT tape_id FROM (SELECT DISTINCT tape_id FROM alternatives OFFSET 0) used
+                               WHERE is_readable_cost(get_read_cost(tape_id))))
+          AND (SELECT bool_or(is_healthy AND tape_id = alternatives.tape_id) OR NOT bool_or(is_healthy)
+               FROM tape_copies WHERE has_key(file_id, alternatives.file_id))
+    LIMIT max_job_count);
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   file_ids := ARRAY(SELECT file_id FROM files WHERE file_id = ANY (file_ids) FOR UPDATE SKIP LOCKED);

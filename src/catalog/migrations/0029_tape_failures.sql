@@ -1,0 +1,4 @@
+-- See TapeInfo in tape_operations.h. last_error is that of the last failed mount.
+ALTER TABLE tapes ADD failed_drive_ids int[] NOT NULL DEFAULT '{}', ADD write_failure_count int NOT NULL DEFAULT 0,
+                  ADD last_error text, ADD is_foreign boolean NOT NULL DEFAULT false;
+CREATE INDEX ON tapes (is_foreign) WHERE is_foreign;

@@ -1,0 +1,34 @@
+"""A file or a tape that is much larger than the others."""
+
+import pytest
+
+import known_bugs
+from harness import wait_until
+
+pytestmark = pytest.mark.settings(catalog_members=1, tape_copies=1, libraries=1, tape_servers=1, drives=1)
+
+
+@known_bugs.expect_failure("X18: the recall of a large file waits for another user's release")
+@pytest.mark.settings(buffer_capacity_bytes="10MB")  # The recall share of each of the three nodes is 3.7 MB.
+def test_recall_of_a_large_file_does_not_wait_for_the_pins_of_another_user(cluster):
+    sizes = {"/large": 3_000_000} | {f"/small/{index}": 400_000 for index in range(22)}
+    for path, size in sizes.items():
+        wait_until(lambda: cluster.put(path, bytes(size)).ok)
+    cluster.evict(list(sizes))
+    token = cluster.create_token("greedy", "storage.stage:/")
+    cluster.wait_until_staged(cluster.stage(list(sizes)[1:], token=token))
+    request_id = cluster.stage(["/large"])
+    with known_bugs.check_promise():
+        cluster.wait_until_staged(request_id, 8)
+
+
+@known_bugs.expect_failure("X138: a large tape that is added to a full pool of small ones is not used")
+@pytest.mark.settings(tapes=3, tape_capacity_bytes="4MB")
+def test_large_tape_takes_the_files_of_a_full_pool(cluster):
+    paths = [f"/{index}" for index in range(6)]
+    for path in paths:
+        cluster.write_file(path, bytes(3_000_000))
+    wait_until(lambda: cluster.list_alarm_sources("has no scratch tape"))
+    cluster.run_fta("tape", "add", "--library", "library-0", "--count", "1", "--capacity", "200MB")
+    with known_bugs.check_promise():
+        cluster.wait_until_archived(paths, 8)
