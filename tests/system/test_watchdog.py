@@ -9,6 +9,7 @@ import urllib.parse
 
 import pytest
 
+import known_bugs
 from harness import wait_until
 
 pytestmark = pytest.mark.settings(stall_timeout_s=2, catalog_wait_s=3, lease_timeout_s=3, catalog_members=1)
@@ -48,3 +49,14 @@ def test_pause_slow_client_and_catalog_outage_stop_no_node(cluster):
     wait_until(lambda: cluster.get("/slow").content == b"ab")
     assert not [name for name in names if "has made no progress" in cluster.read_log(name)]
     assert all(node["pid"] for node in cluster.get_nodes(is_current=True))
+
+
+@known_bugs.expect_failure("X19: the watchdog omits the threads of requests and drives")
+def test_stalled_drive_thread_is_reported(cluster):
+    names = cluster.get_node_names("tape")
+    with cluster.arm_fault_point("archive.before_flush", "pause", "tape") as point:
+        cluster.write_file("/file", b"content")
+        point.wait_until_reached()
+        with known_bugs.check_promise():
+            wait_until(lambda: any("stack of threads" in cluster.read_log(name) for name in names),
+                       2 * WATCHDOG_TIMEOUT_S)
