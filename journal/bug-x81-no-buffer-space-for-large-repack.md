@@ -15,3 +15,10 @@ that floor. Taking the floor at all times would let one large file stop all writ
 full before the upgrade, waits until the buffer drains, which can need `fta tape add`; the alarm says so.
 
 **Test.** `tests/system/test_reclaim_progress.py` and `src/buffer/space_ledger_test.cc`.
+
+**A first version** kept the headroom at all times, and `test_archived_files_are_free_space` got 507 from a cluster with nothing
+to reclaim. The leader now announces it only while there is reclaim work, a rewrite waits for a read, or a pool is short of
+scratch tapes.
+
+The announcement takes a plan and two heartbeats. The system test first filled its 1 MB buffer sooner than that (18 files, against
+14 after 3 s), and failed; it now waits until the nodes report the headroom. A buffer that is full before it is in the open case above.

@@ -57,7 +57,7 @@ struct NodeReport {
   // It is the backpressure that keeps the reclaim deadline.
   double repack_reserve_fraction = 0;
   std::vector<DriveStatus> drives;
-  int64_t repack_headroom_bytes = 0;  // The leader only: the largest file on tape. See SpaceLedger.
+  int64_t repack_headroom_bytes = 0;  // The leader only: the largest file that repack may read. See SpaceLedger.
   FTA_FIELDS(NodeReport, drives, buffer, backup, counters, alarms, repack_reserve_fraction, repack_headroom_bytes)
 };
 

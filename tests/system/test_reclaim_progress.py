@@ -7,6 +7,7 @@ import pytest
 
 import known_bugs
 from harness import wait_until
+from test_pin_placement import get_gauges
 from test_reclaim_deadline import check_reclaim, write_archived_files
 from test_tape_recovery import flip_bit, get_copies, get_tape_column, set_library_up
 
@@ -74,7 +75,8 @@ def test_migration_toward_a_library_that_is_down_does_not_stop_reclaim(cluster):
                       buffer_nodes=2, reclaim_deadline_s=10)
 def test_full_buffer_leaves_space_to_repack_large_files(cluster):
     contents = write_archived_files(cluster, "/data", [200_000] * 2)
-    wait_until(lambda: cluster.list_alarm_sources("no scratch tape"))
+    cluster.write_file("/unarchived", bytes(50_000))
+    wait_until(lambda: max(get_gauges(cluster, "ingest_available_bytes")) < 850_000, description="the headroom")
     cluster.fill_buffer(bytes(50_000))
     cluster.run_fta("drive", "up", "--all")
     check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
