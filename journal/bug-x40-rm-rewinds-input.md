@@ -9,3 +9,7 @@
 **Fix.** `-` and `/dev/stdin` read the inherited descriptor.
 
 **Test.** `test_remove_reads_standard_input_from_its_offset` in `tests/system/test_cli_outcomes.py`.
+
+**Follow-up.** An independent test of the fix, run by a model, found that `/dev/fd/N` and `/proc/self/fd/N` were still opened
+anew. They now read the inherited descriptor too. Test: `test_inherited_descriptor_is_read_from_its_offset` in
+`tests/system/test_cli_removal_lists.py`.

@@ -10,3 +10,7 @@
 its copies is.
 
 **Test.** `test_extraction_of_a_damaged_copy_is_not_retryable` in `tests/system/test_extraction.py`.
+
+**Follow-up.** An independent test of the fix, run by a model, found that a damaged label still gave status 75, although the
+copy was intact. The extraction used nothing of the label, and no longer reads it. Test:
+`test_deleted_file_is_extracted_behind_a_damaged_label` in `tests/system/test_extraction.py`.

@@ -10,3 +10,7 @@
 that does not answer.
 
 **Test.** `test_audit_leaves_a_paused_gateway` in `tests/system/test_cli_outcomes.py`.
+
+**Follow-up.** An independent test of the fix, run by a model, found that `audit --timeout 2s` was still running after 40 s
+with all catalog members paused. Each gateway answered the probe while it waited for the catalog. An audit's probe now
+requires a catalog connection. Test: `test_audit_timeout_covers_a_catalog_outage` in `tests/system/test_cli_outages.py`.

@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include "cli/link_conflicts.h"
 #include "cli/local_files.h"
 #include "cli/request_markers.h"
 #include "cli/stage.h"
@@ -90,11 +92,16 @@ class TreeDownload {
         marker_directory_(std::move(marker_directory)),
         batch_(batch) {}
 
-  Status run_download() {
-    std::vector<std::string> online_paths;
-    FTA_TRY(run_in_parallel(tree_.files.size(), job_count_,
-                            [&](size_t index) { return classify_file(tree_.files[index], online_paths); }));
+  // `conflicts` has the error of each path that is not to be downloaded.
+  Status run_download(const std::map<std::string, Error>& conflicts) {
+    // First, because the archive can have a copy of a marker, which this removes.
     FTA_TRY(end_abandoned_requests(session_.client, marker_directory_));
+    std::vector<std::string> online_paths;
+    FTA_TRY(run_in_parallel(tree_.files.size(), job_count_, [&](size_t index) {
+      const RemoteFile& file = tree_.files[index];
+      const auto conflict = conflicts.find(file.path);
+      return conflict == conflicts.end() ? classify_file(file, online_paths) : fail_file(file.path, conflict->second);
+    }));
     do {
       std::vector<std::string> request_ids;
       Status status = run_round(std::exchange(online_paths, {}), request_ids);
@@ -130,7 +137,12 @@ class TreeDownload {
         continue;
       }
       request_ids.push_back(FTA_TRY(std::move(request_id)));
-      markers.push_back(FTA_TRY(create_request_marker(marker_directory_, request_ids.back())));
+      if (auto marker = create_request_marker(marker_directory_, request_ids.back())) {
+        markers.push_back(std::move(*marker));
+      } else {
+        batch_.get_progress().print_notice(fmt::format("{}; if this command is killed, run `fta release --request {}`",
+                                                       marker.error().message, request_ids.back()));
+      }
       file_count += std::ssize(part);
     }
     if (file_count > 0) {
@@ -144,11 +156,14 @@ class TreeDownload {
                             });
   }
 
+  Status fail_file(const std::string& path, const Error& error) {
+    return batch_.run_transfer(path, 0, [&](const auto&) -> Result<bool> { return tl::unexpected(error); });
+  }
+
   Status report_missing_scope(std::span<const std::string> paths) {
     for (const std::string& path : paths) {
-      FTA_TRY(batch_.run_transfer(path, 0, [](const auto&) -> Result<bool> {
-        return make_error(ErrorCode::permission_denied, "it is not on disk, and recalling it needs storage.stage");
-      }));
+      FTA_TRY(
+          fail_file(path, {ErrorCode::permission_denied, "it is not on disk, and recalling it needs storage.stage"}));
     }
     return {};
   }
@@ -208,10 +223,18 @@ Status get_files(const Session& session, const TransferOptions& options) {
     if (!status) batch.get_progress().add_failure(directory, status.error());
   }
   for (const Error& error : tree.omissions) batch.get_progress().add_failure(root, error);
-  const fs::path marker_directory = "." / (root_entry.is_directory ? local_root : local_root.parent_path());
+  fs::path marker_directory = "." / local_root.parent_path();
+  std::map<std::string, Error> conflicts;
+  if (root_entry.is_directory) {
+    const auto writable_directory = std::ranges::find_if(tree.directories, [&](const std::string& directory) {
+      return ::access(get_local_path(directory).c_str(), W_OK) == 0;
+    });
+    marker_directory = writable_directory == tree.directories.end() ? local_root : get_local_path(*writable_directory);
+    conflicts = FTA_TRY(find_link_conflicts(session.client, tree, root, local_root));
+  }
   return batch.print_summary(
       "Downloaded",
-      TreeDownload(session, tree, options.job_count, get_local_path, marker_directory, batch).run_download());
+      TreeDownload(session, tree, options.job_count, get_local_path, marker_directory, batch).run_download(conflicts));
 }
 
 }  // namespace fta::cli

@@ -1,10 +1,11 @@
 #include "cli/path_list.h"
 
+#include <unistd.h>
+
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
-#include <iostream>
-#include <iterator>
+#include <cstdio>
+#include <memory>
+#include <regex>
 
 #include "cli/session.h"
 #include "cli/walk.h"
@@ -43,6 +44,23 @@ Status check_padded_paths(client::Client& client, const std::vector<std::string>
   });
 }
 
+// Reads a stream, because the list can be a pipe. A name of an inherited descriptor is not opened, which would return
+// to the start of a regular file.
+Result<std::string> read_list_text(const std::string& list_file) {
+  const std::string name = list_file == "-" || list_file == "/dev/stdin" ? "/dev/fd/0" : list_file;
+  std::smatch match;
+  const bool is_inherited = std::regex_match(name, match, std::regex("/(?:dev|proc/self)/fd/([0-9]{1,9})"));
+  const std::unique_ptr<FILE, int (*)(FILE*)> stream(
+      is_inherited ? ::fdopen(::dup(std::stoi(match[1])), "r") : std::fopen(name.c_str(), "re"), &std::fclose);
+  if (!stream) return make_system_error("read", list_file);
+  std::string text;
+  for (std::array<char, 1 << 16> block; std::feof(stream.get()) == 0;) {
+    text.append(block.data(), std::fread(block.data(), 1, block.size(), stream.get()));
+    if (std::ferror(stream.get()) != 0) return make_system_error("read", list_file);
+  }
+  return text;
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> parse_path_list(std::string_view text, std::string_view list_name,
@@ -70,18 +88,7 @@ Result<std::vector<std::string>> parse_path_list(std::string_view text, std::str
 Result<std::vector<std::string>> read_path_list(client::Client& client, const std::string& list_file,
                                                 const BadLineHandler& on_bad_line) {
   if (list_file.empty()) return {};
-  // A stream, because the list can be a pipe. Opening /dev/stdin would return to the start of a regular file.
-  const bool is_standard_input = list_file == "-" || list_file == "/dev/stdin";
-  std::ifstream file;
-  if (!is_standard_input) file.open(list_file, std::ios::binary);
-  std::istream& stream = is_standard_input ? std::cin : file;
-  std::string text;
-  for (std::array<char, 1 << 16> block; stream.read(block.data(), block.size()).gcount() > 0;) {
-    text.append(block.data(), stream.gcount());
-  }
-  if (!stream.eof() || std::ferror(stdin) != 0) {
-    return mark_as_local<std::vector<std::string>>(make_system_error("read", list_file));
-  }
+  const std::string text = FTA_TRY(mark_as_local(read_list_text(list_file)));
   auto paths = FTA_TRY(parse_path_list(text, list_file, on_bad_line));
   if (paths.empty()) print_diagnostic(fmt::format("fta: the list {} contains no path\n", list_file));
   sort_and_deduplicate(paths);

@@ -12,14 +12,15 @@
 namespace fta::cli {
 namespace {
 
-// Drops the paths that are deleted with another one above them, unless the archive refuses that one.
+// Drops the paths that are deleted with another one above them, unless the archive refuses that one. It checks the
+// ancestors from the top, so the list of a whole tree takes one request.
 Status remove_nested_paths(client::Client& client, std::vector<std::string>& paths) {
   const std::set<std::string, std::less<>> all_paths(paths.begin(), paths.end());
   std::map<std::string, bool> is_deletable;
   const auto is_covered = [&](std::string_view path) -> Result<bool> {
-    while (!(path = path.substr(0, path.rfind('/'))).empty()) {
-      if (!all_paths.contains(path)) continue;
-      const auto [ancestor, is_new] = is_deletable.try_emplace(std::string(path));
+    for (size_t length = path.find('/', 1); length != std::string_view::npos; length = path.find('/', length + 1)) {
+      if (!all_paths.contains(path.substr(0, length))) continue;
+      const auto [ancestor, is_new] = is_deletable.try_emplace(std::string(path.substr(0, length)));
       if (is_new) {
         const auto entry = client.call<catalog::Entry>(kCheckDeleteTarget, catalog::CheckDelete{ancestor->first});
         if (!entry && entry.error().is_retryable()) return tl::unexpected(entry.error());

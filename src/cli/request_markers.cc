@@ -1,5 +1,7 @@
 #include "cli/request_markers.h"
 
+#include <fcntl.h>
+
 #include "cli/local_files.h"
 #include "cli/session.h"
 
@@ -17,7 +19,9 @@ fs::path get_marker_path(const fs::path& directory, const std::string& request_i
 }  // namespace
 
 Result<File> create_request_marker(const fs::path& directory, const std::string& request_id) {
-  return open_partial_file(get_marker_path(directory, request_id), directory);
+  File marker = FTA_TRY(open_partial_file(get_marker_path(directory, request_id), directory));
+  FTA_TRY(mark_as_local(marker.write_at(0, request_id)));
+  return marker;
 }
 
 Status end_marked_request(client::Client& client, const fs::path& directory, const std::string& request_id) {
@@ -30,10 +34,11 @@ Status end_abandoned_requests(client::Client& client, const fs::path& directory)
   std::error_code error;
   for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
     const std::string name = entry->path().filename();
-    if (!name.starts_with(kMarkerPrefix) || entry->file_size(error) != 0) continue;
+    if (!name.starts_with(kMarkerPrefix)) continue;
     const std::string request_id = name.substr(kMarkerPrefix.size());
-    const Result<File> lock = create_request_marker(directory, request_id);
-    if (!lock) continue;
+    if (entry->file_size(error) != request_id.size() || read_file(entry->path()) != request_id) continue;
+    const Result<File> marker = File::open(entry->path(), O_RDWR | O_NOFOLLOW);
+    if (!marker || marker->try_lock() != true) continue;
     Status status = end_marked_request(client, directory, request_id);
     if (!status && status.error().is_retryable()) return status;
   }

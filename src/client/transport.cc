@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "common/api.h"
 #include "common/clock.h"
 #include "common/random.h"
 #include "http/tls_context.h"
@@ -102,25 +103,32 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
   }
 }
 
-// The answer can take days, so only other requests show whether the node is still running.
+// The answer can take days, so only other requests show whether the node is still running. An audit also ends if the
+// node has no catalog connection; a repair does not, because it blocks the catalog itself.
 Result<http::Response> Transport::send_while_responsive(const Attempt& attempt, const CallOptions& options) {
   constexpr double kProbeIntervalS = 2;
   const double probe_timeout_s = std::min(std::max(options.timeout_s.value_or(options_.timeout_s), kFirstQuickTimeoutS),
                                           options_.attempt_timeout_s);
+  const bool is_audit = attempt.request.url.ends_with(kAuditTarget);
+  const char* probe_target = is_audit ? "/healthz?catalog=connected" : "/healthz";
+  double healthy_at_s = get_monotonic_s();
   std::stop_source cancellation;
   const std::stop_callback forward_stop(options.stop, [&] { cancellation.request_stop(); });
   const std::jthread prober = run_periodically(kProbeIntervalS, [&](const std::stop_token& stop) {
-    http::ClientRequest probe{.url = attempt.endpoint + "/healthz"};
+    http::ClientRequest probe{.url = attempt.endpoint + probe_target};
     probe.io_timeout_s = probe_timeout_s;
     probe.stop = stop;
     const auto answer = http_client_.send(probe);
-    if (!answer && answer.error().code == ErrorCode::timeout) cancellation.request_stop();
+    if (answer && answer->is_success()) healthy_at_s = get_monotonic_s();
+    const bool has_timed_out = answer ? is_audit && get_monotonic_s() - healthy_at_s > probe_timeout_s
+                                      : answer.error().code == ErrorCode::timeout;
+    if (has_timed_out) cancellation.request_stop();
   });
   http::ClientRequest request = attempt.request;
   request.stop = cancellation.get_token();
   auto response = http_client_.send(request);
   if (response || !cancellation.stop_requested() || options.stop.stop_requested()) return response;
-  return make_error(ErrorCode::timeout, "{} has not responded for {} s", attempt.endpoint, probe_timeout_s);
+  return make_error(ErrorCode::timeout, "{}{} has failed for {} s", attempt.endpoint, probe_target, probe_timeout_s);
 }
 
 Result<http::Response> Transport::send(http::ClientRequest request, CallKind kind, const CallOptions& options) {

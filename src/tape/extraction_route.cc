@@ -47,7 +47,7 @@ void add_extraction_route(const node::NodeContext& context, const LibraryConfig&
                                                                                const auth::Principal&) -> Status {
     const CopyAddress address = FTA_TRY(parse_copy_address(kExtractionPrefix, exchange.get_request().path));
     FTA_TRY(damage->check_copy(exchange.get_request().path));
-    const auto reader = FTA_TRY(CartridgeReader::open(get_tape_path(library.directory, address.tape)));
+    const auto reader = FTA_TRY(CartridgeReader::open_without_label(get_tape_path(library.directory, address.tape)));
     const Result<FileHeader> header = reader.read_file_header(address.position);
     if (!header || header->file_id != address.file_id) {
       return make_error(ErrorCode::not_found, "position {} of tape {} no longer holds file {}", address.position,

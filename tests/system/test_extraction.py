@@ -60,6 +60,15 @@ def test_extraction_of_a_damaged_copy_is_not_retryable(shared_cluster, directory
     assert result.returncode == 1 and "damaged" in result.stderr
 
 
+def test_deleted_file_is_extracted_behind_a_damaged_label(cluster, tmp_path):
+    tape_path, _ = archive_file(cluster, "/file", b"content")
+    cluster.run_fta("rm", "/file")
+    delete, = cluster.run_fta_json("deletes")
+    flip_bit(tape_path, 20)
+    cluster.run_fta("deleted-files", delete["delete_id"], "--extract", tmp_path)
+    assert list_contents(tmp_path) == [b"content"]
+
+
 def test_dump_keeps_a_file_that_is_named_like_a_temporary_one(shared_cluster, directory, tmp_path):
     tape_path, position = archive_file(shared_cluster, directory, b"content")
     (tmp_path / f".fta-{position}.partial").write_bytes(b"extracted before")
