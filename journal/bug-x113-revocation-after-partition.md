@@ -9,7 +9,12 @@ the fault ended.
 before the list was reloaded.
 
 **Fix.** A user's credential is accepted only once a heartbeat or a load that was sent in the last two heartbeat intervals
-has confirmed the list; otherwise the request loads it first. This adds no call while heartbeats are answered. A deposed
-primary still confirms its version until it resigns.
+has confirmed the list; otherwise the request loads it first. This adds no call while heartbeats are answered.
 
 **Test.** `test_gateway_that_missed_a_revocation_loads_it_before_it_acts` in `test_revocation_timing.py`.
+
+**The first fix was incomplete.** An independent test of the fix, run by a model, cut off a gateway together with
+the primary. The deposed primary answered heartbeats from memory until it resigned, and 31 DELETEs sent up to 5.7 s after the
+revocation succeeded when the partition ended. An answer now has the age of the quorum commit that read its version, which
+the node subtracts. Cost, not measured: the primary runs `load_membership` four times a second, not once. Test:
+`test_heartbeat_of_a_primary_with_an_outdated_version_confirms_nothing`.

@@ -11,3 +11,7 @@
 any handler runs.
 
 **Test.** `test_empty_header_line_does_not_hide_the_next` in `tests/system/test_ambiguous_requests.py`.
+
+**The fix was incomplete.** An independent test of the fix, run by a model, found that the operator's routes bypass
+that check. An empty `Idempotency-Key` line hid the key, so a repeat lifted a later protection. Both kinds of route now share
+`parse_request_identity`. Test: `test_operator_call_refuses_an_unusable_idempotency_key`.

@@ -15,3 +15,9 @@ without a catalog; `revoke --subject` no longer sleeps for a second.
 
 **Test.** `test_subject_revocation_does_not_depend_on_the_issuing_clock` and
 `test_token_without_a_revocation_version_is_revoked_if_the_catalog_is_behind` in `test_revocation_timing.py`.
+
+**Still open.** An independent test of the fix, run by a model, created a token during a catalog outage, on a
+machine whose clock was an hour ahead. It has no version, and outlasts the revocation. Version 0 for such a token would end
+that, but would also invalidate every such token of a subject that was ever revoked, including the admin token after a key
+rotation on a stopped cluster. `--block` and revocation by id cover it. The expected failure is
+`test_token_that_was_created_without_the_catalog_is_revoked`.

@@ -12,3 +12,7 @@ the answer is 200, with each path under `failed`. A first version answered 404, 
 worked before.
 
 **Test.** `test_release_under_an_ended_request_keeps_other_pins` in `tests/system/test_cli_outcomes.py`.
+
+**The fix was incomplete.** An independent test of the fix, run by a model, dropped the other pins with an id in
+upper case, and with `fta release --request` and a truncated id. Ids now ignore case, and `fta` refuses a malformed one. Test:
+`test_release_under_a_mistyped_request_id_keeps_other_pins`.

@@ -10,3 +10,7 @@
 body.
 
 **Test.** `test_push_verifies_the_digest_in_the_response_to_put` in `tests/system/test_third_party_copy.py`.
+
+**The fix was incomplete.** An independent test of the fix, run by a model, got a success despite a wrong `Digest`
+if the answer had a body such as `Created`, or an empty one without `Content-Length`. The checksums must now match the file or
+the answer's non-empty body. Test: `test_digest_in_the_response_to_put_describes_the_file_or_the_body`.

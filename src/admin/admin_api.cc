@@ -14,9 +14,9 @@
 #include "common/api.h"
 #include "common/clock.h"
 #include "common/path.h"
-#include "common/random.h"
 #include "common/strict_json.h"
 #include "http/cancellation.h"
+#include "node/request_identity.h"
 #include "node/visible_entry.h"
 
 namespace fta::admin {
@@ -63,8 +63,7 @@ Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal
     }
   }
   if constexpr (requires { operation.identity; }) {
-    const std::string key(exchange.get_request().headers.get("Idempotency-Key"));
-    operation.identity = {principal.subject, key.empty() ? generate_random_id() : key, !key.empty()};
+    operation.identity = FTA_TRY(node::parse_request_identity(principal.subject, exchange.get_request().headers));
   }
   if (!has_only_printable_text(to_json(operation))) {
     return make_error(ErrorCode::invalid_argument, "a string in the request contains a control character");

@@ -35,6 +35,7 @@ struct Principal {
   std::string token_id;     // See compute_token_id. A signed URL has that of the token that obtained it.
   int64_t issued_at_s = 0;  // The token's `iat`, or 0.
   std::optional<int64_t> revocation_version;  // See TokenClaims.
+  bool is_node = false;                       // A node's own token, which no revocation of a subject covers.
 
   // `path` must be canonical.
   bool has_permission(Permission permission, std::string_view path = "/") const;

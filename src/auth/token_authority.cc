@@ -100,6 +100,8 @@ Result<Principal> create_principal(const JwtClaims& claims, const IssuerConfig& 
     return (grant.permission == Permission::internal && !is_own_issuer) ||
            (grant.permission == Permission::admin && !issuer.allow_admin);
   });
+  // Every token from `fta token create` expires.
+  principal.is_node = !claims.exp && principal.has_permission(Permission::internal);
   return principal;
 }
 
@@ -243,7 +245,7 @@ class JwtAuthority final : public TokenAuthority {
     const auto found = revocations_by_subject_.find(principal.subject);
     if (found == revocations_by_subject_.end()) return false;
     // A user can have had the subject of a node that was added later.
-    if (principal.subject.starts_with("node:") && principal.has_permission(Permission::internal)) return false;
+    if (principal.is_node) return false;
     const Revocation& revocation = found->second;
     return revocation.is_blocked ||
            (principal.revocation_version

@@ -26,7 +26,10 @@ struct HeartbeatAnswer {
   bool needs_report = false;        // This server has none yet.
   int64_t revocations_version = 0;  // Changes with the answer to ListRevocations. Zero: that has always been empty.
   int64_t unix_time_s = 0;          // The server's clock.
-  FTA_FIELDS(HeartbeatAnswer, has_node_changes, has_orders, needs_report, revocations_version, unix_time_s)
+  // Since the start of the quorum commit that read revocations_version. It keeps growing on a deposed primary.
+  int64_t revocations_age_ms = 0;
+  FTA_FIELDS(HeartbeatAnswer, has_node_changes, has_orders, needs_report, revocations_version, unix_time_s,
+             revocations_age_ms)
 };
 
 // Keeps the lease, or renews it after expiry; mounts and uploads that the expiry ended stay ended. Fails with `fenced`

@@ -160,6 +160,7 @@ void Membership::send_heartbeat() {
     if (response->unix_time_s > 0)
       catalog_clock_offset_s_ = static_cast<double>(response->unix_time_s) - get_monotonic_s();
     revocations_version_ = response->revocations_version;
+    revocations_confirmed_at_s_ = sent_at_s - static_cast<double>(response->revocations_age_ms) / 1000;
     heartbeat_sent_at_s_ = sent_at_s;
     has_orders_ = response->has_orders;
     if (response->has_node_changes) wake_ups_.notify_listeners(WakeUp::nodes);

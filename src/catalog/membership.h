@@ -69,7 +69,9 @@ class Membership {
 
   // HeartbeatAnswer::revocations_version of the last heartbeat. Negative until one has been answered.
   int64_t get_revocations_version() const { return revocations_version_; }
-  // The monotonic time at which the last answered heartbeat was sent. That version is at least as new.
+  // That version covers every revocation before this monotonic time.
+  double get_revocations_confirmed_at_s() const { return revocations_confirmed_at_s_; }
+  // The monotonic time at which the last answered heartbeat was sent.
   double get_heartbeat_sent_at_s() const { return heartbeat_sent_at_s_; }
   // The primary's Unix time less get_monotonic_s(), to about a second. Zero until a heartbeat has told it.
   double get_catalog_clock_offset_s() const { return catalog_clock_offset_s_; }
@@ -99,6 +101,7 @@ class Membership {
   std::atomic<bool> has_orders_ = false;
   std::atomic<double> woken_at_s_ = 0;
   std::atomic<int64_t> revocations_version_ = -1;
+  std::atomic<double> revocations_confirmed_at_s_ = 0;
   std::atomic<double> heartbeat_sent_at_s_ = 0;
   std::atomic<double> catalog_clock_offset_s_ = 0;
   std::atomic<bool> has_save_failed_ = false;

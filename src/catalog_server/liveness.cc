@@ -79,6 +79,7 @@ class Liveness final : public Extension {
     auto heartbeat = FTA_TRY(parse_json<catalog::SendHeartbeat>(request));
     std::unique_lock lock(mutex_);
     catalog::HeartbeatAnswer answer = FTA_TRY(table_.record_heartbeat(std::move(heartbeat), get_monotonic_s()));
+    answer.revocations_age_ms = static_cast<int64_t>(1000 * (get_monotonic_s() - load_started_at_s_));
     wake_schedulers();
     lock.unlock();
     answer.unix_time_s = static_cast<int64_t>(get_unix_time_s());
@@ -120,9 +121,11 @@ class Liveness final : public Extension {
 
   void load_membership(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    membership_changed_.wait_for(lock, stop, Seconds(kMaxLoadIntervalS),
-                                 [&] { return loaded_commit_count_ < commit_count_; });
+    // A node relies on a load's revocations_version for two heartbeat intervals, of which its delivery can take one.
+    const Seconds interval(std::min(kMaxLoadIntervalS, settings_.heartbeat_interval_s / 2));
+    membership_changed_.wait_for(lock, stop, interval, [&] { return loaded_commit_count_ < commit_count_; });
     if (stop.stop_requested()) return;
+    const double start_s = get_monotonic_s();
     const int64_t commit_count = commit_count_;
     const LoadMembership request{table_.get_list_version()};
     Result<MembershipChanges> changes = call_unlocked(lock, request);
@@ -130,6 +133,7 @@ class Liveness final : public Extension {
     if (!changes->rows.empty()) queue_wake_up({WakeUp::nodes}, settings_.heartbeat_interval_s);
     table_.apply_membership(std::move(*changes), get_monotonic_s());
     loaded_commit_count_ = commit_count;
+    load_started_at_s_ = start_s;
     wake_schedulers();
   }
 
@@ -208,6 +212,7 @@ class Liveness final : public Extension {
   WakeUpQueue wake_ups_;
   int64_t commit_count_ = 0;  // Of the transactions that changed the membership.
   int64_t loaded_commit_count_ = 0;
+  double load_started_at_s_ = 0;  // Of the last successful load_membership.
   int64_t announced_version_ = 0;
   std::vector<std::jthread> threads_;
 };

@@ -1,6 +1,6 @@
 #include "cli/stage.h"
 
-#include <boost/algorithm/string/join.hpp>
+#include <boost/algorithm/string.hpp>
 #include <unordered_set>
 
 #include "cli/recall_reporter.h"
@@ -87,6 +87,14 @@ Status report_evicted_files(client::Client& client, const std::vector<std::strin
   return {};
 }
 
+// The server takes a malformed id for a placeholder, and would then drop the pins of all the user's requests.
+Status check_request_id(const std::string& request_id) {
+  constexpr size_t kDigitCount = 32;
+  if (request_id.empty() || (request_id.size() == kDigitCount && boost::all(request_id, boost::is_xdigit()))) return {};
+  return make_error(ErrorCode::invalid_argument, "--request is {:?}; expected {} hexadecimal digits", request_id,
+                    kDigitCount);
+}
+
 }  // namespace
 
 bool is_online(catalog::Locality locality) {
@@ -165,6 +173,7 @@ Status stage_files(const Session& session, const StageOptions& options) {
 Status release_files(const Session& session, const StageOptions& options) {
   if (options.paths.empty() && options.list_file.empty())
     return session.client.delete_stage_request(options.request_id);
+  FTA_TRY(check_request_id(options.request_id));
   Status outcome;
   const auto [paths, expanded_paths] = FTA_TRY(select_files(session.client, options, outcome));
   if (paths.empty()) FTA_TRY(outcome);

@@ -5,19 +5,13 @@
 #include <cmath>
 
 #include "common/path.h"
-#include "common/random.h"
+#include "node/request_identity.h"
 #include "node/visible_entry.h"
 
 namespace fta::gateway {
 
 Result<catalog::RequestIdentity> Call::get_identity() const {
-  constexpr size_t kMaxKeyBytes = 255;
-  const auto key = exchange.get_request().headers.find("Idempotency-Key");
-  if (!key) return catalog::RequestIdentity{principal.subject, generate_random_id(), false};
-  if (key->empty() || key->size() > kMaxKeyBytes || !is_printable_text(*key)) {
-    return make_error(ErrorCode::invalid_argument, "Idempotency-Key must be 1 to {} bytes of text", kMaxKeyBytes);
-  }
-  return catalog::RequestIdentity{principal.subject, std::string(*key), true};
+  return node::parse_request_identity(principal.subject, exchange.get_request().headers);
 }
 
 Result<bool> Call::forbids_overwrite() const {

@@ -65,17 +65,10 @@ Status check_conditions_are_supported(const http::Request& request, bool is_muta
   return request.method == "PUT" ? Status() : refuse("If-None-Match");
 }
 
-// A proxy or the client may mean another line of a repeated field than the first, so the lines must agree.
 Status check_single_values(const http::Headers& headers) {
   for (const char* name : {"Content-Range", "Credential", "Depth", "Destination", "Idempotency-Key", "If-Range",
                            "Overwrite", "Range", "RequireChecksumVerification", "Source"}) {
-    const auto first_value = headers.find(name);
-    if (!first_value) continue;
-    for (const auto& [line_name, value] : headers) {
-      if (value != *first_value && boost::iequals(line_name, name)) {
-        return make_error(ErrorCode::invalid_argument, "the request has {} lines with different values", name);
-      }
-    }
+    FTA_TRY(headers.check_single_value(name));
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <boost/url.hpp>
 
+#include "common/checksum.h"
 #include "common/clock.h"
 #include "common/host_patterns.h"
 #include "gateway/get_file.h"
@@ -307,15 +308,24 @@ class Transfer {
     const int status = response->get_head().status;
     if (status != 200 && status != 201 && status != 204) return make_status_error("PUT", status);
     if (!is_sent) return PutAnswer::before_body;
-    // With a body, the checksums could describe that.
-    if (response->get_unread_bytes() == 0) {
-      http::Headers fields;
-      for (const auto& [name, value] : response->get_head().headers) {
-        if (!boost::istarts_with(name, "Content-")) fields.add(name, value);
-      }
-      FTA_TRY(verify_stored_file(entry, FTA_TRY(http::parse_integrity_claims(fields, MessageKind::response_to_head))));
-    }
+    FTA_TRY(verify_put_response(entry, *response));
     return status == 200 && is_redirected ? PutAnswer::ambiguous : PutAnswer::stored;
+  }
+
+  // Content-* fields describe the response's body. Other checksums must match `entry`, or that body if it has one.
+  Status verify_put_response(const catalog::Entry& entry, http::Stream& response) const {
+    constexpr size_t kMaxBodyBytes = 1 << 20;
+    http::Headers fields;
+    for (const auto& [name, value] : response.get_head().headers) {
+      if (!boost::istarts_with(name, "Content-")) fields.add(name, value);
+    }
+    const IntegrityClaims claims = FTA_TRY(http::parse_integrity_claims(fields, MessageKind::response_to_head));
+    Status status = verify_stored_file(entry, claims);
+    if (status) return status;
+    const std::string body = response.read_response(kMaxBodyBytes).value_or(http::Response()).body;
+    http::DigestVerifier verifier(claims);
+    verifier.add_content(body);
+    return !body.empty() && verifier.verify_content(compute_adler32(body)) ? Status() : status;
   }
 
   // Compares all that HEAD reports with `entry`. A destination can refuse HEAD, as for a URL that is signed for PUT.

@@ -86,6 +86,15 @@ std::optional<std::string_view> Headers::find(std::string_view name) const {
   return {};
 }
 
+Status Headers::check_single_value(std::string_view name) const {
+  const std::string_view first_value = get(name);
+  for (const Field& field : fields_) {
+    if (equals_ignoring_case(field.first, name) && field.second != first_value)
+      return make_error(ErrorCode::invalid_argument, "the request has {} lines with different values", name);
+  }
+  return {};
+}
+
 std::string Headers::join_values(std::string_view name) const {
   std::string list;
   for (const Field& field : fields_) {

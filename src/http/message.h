@@ -27,6 +27,8 @@ class Headers {
   std::optional<std::string_view> find(std::string_view name) const;
   // Returns the first value of `name`, or "" if it is absent.
   std::string_view get(std::string_view name) const { return find(name).value_or(""); }
+  // Returns invalid_argument if `name` has lines with different values: a proxy or the sender may mean any of them.
+  Status check_single_value(std::string_view name) const;
   // Returns all values of `name` as one comma-separated list.
   std::string join_values(std::string_view name) const;
   // Replaces every value of `name`.

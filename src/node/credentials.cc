@@ -24,7 +24,8 @@ Status Credentials::refresh_revocations(catalog::Membership& membership, double 
   const double called_at_s = get_monotonic_s();
   const double min_time_s = called_at_s - max_age_s;
   const auto is_current = [&] {
-    const bool is_recent = std::max(membership.get_heartbeat_sent_at_s(), load_started_at_s_.load()) >= min_time_s;
+    const bool is_recent =
+        std::max(membership.get_revocations_confirmed_at_s(), load_started_at_s_.load()) >= min_time_s;
     tokens_.set_url_clock_offset(membership.get_catalog_clock_offset_s());
     return is_recent && membership.get_revocations_version() == revocations_version_;
   };

@@ -1,5 +1,7 @@
 """A request with two readings destroys nothing."""
 
+import json
+
 import pytest
 
 from harness import get_json
@@ -12,6 +14,16 @@ def test_empty_header_line_does_not_hide_the_next(shared_cluster, directory, nam
     shared_cluster.write_file(directory, b"content")
     assert put_fields(shared_cluster, directory, b"new", [(name, ""), (name, value)])[0] == expected_status
     assert shared_cluster.read_file(directory) == b"content"
+
+
+@pytest.mark.parametrize("keys", [["", "key"], ["first", "second"], [""], ["k" * 256]])
+def test_operator_call_refuses_an_unusable_idempotency_key(shared_cluster, directory, keys):
+    shared_cluster.write_file(f"{directory}/file", b"")
+    status, problem = put_fields(shared_cluster, "/api/admin/set_directory_protected",
+                                 json.dumps({"path": directory, "is_protected": True}).encode(),
+                                 [("Idempotency-Key", key) for key in keys], method="POST")
+    assert status == 400 and "Idempotency-Key" in problem
+    assert shared_cluster.delete(f"{directory}/file").ok
 
 
 def test_bulk_delete_refuses_a_path_that_is_literal_and_encoded(shared_cluster, directory):

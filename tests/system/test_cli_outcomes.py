@@ -150,6 +150,17 @@ def test_release_under_an_ended_request_keeps_other_pins(shared_cluster, directo
     assert shared_cluster.run_fta("release", "--request", ended_id, directory, check=False).returncode == 1
 
 
+def test_release_under_a_mistyped_request_id_keeps_other_pins(shared_cluster, directory):
+    paths = write_files(shared_cluster, directory, "file")
+    (request_id,), (other_id,) = (shared_cluster.run_fta_json("stage", *paths)["request_ids"] for _ in range(2))
+    for mistyped_id in (request_id[:-1], request_id + "\r"):
+        result = shared_cluster.run_fta("release", "--request", mistyped_id, *paths, check=False)
+        assert result.returncode != 0 and "32 hexadecimal digits" in result.stderr
+    shared_cluster.release(request_id.upper(), paths)
+    assert count_pins(shared_cluster, other_id) == 1
+    assert count_pins(shared_cluster, request_id) == 0
+
+
 def test_audit_leaves_a_paused_gateway(cluster):
     cluster.pause("buffer-0")
     environment = {"FTA_ENDPOINT": cluster.endpoints[0], "BEARER_TOKEN": cluster.admin_token}

@@ -33,10 +33,10 @@ def list_fields(content):
             ("OC-Checksum", f"SHA1:{hashlib.sha1(content).hexdigest()}")]
 
 
-def put_fields(cluster, path, content, headers, trailers=None):
-    """Returns the status and body of a PUT with repeatable fields. It is chunked if `trailers` is a list."""
+def put_fields(cluster, path, content, headers, trailers=None, method="PUT"):
+    """Returns the status and body of a request with repeatable fields. It is chunked if `trailers` is a list."""
     with contextlib.closing(http.client.HTTPConnection(cluster.endpoints[0].removeprefix("http://"))) as connection:
-        connection.putrequest("PUT", path)
+        connection.putrequest(method, path)
         framing = ("Content-Length", len(content)) if trailers is None else ("Transfer-Encoding", "chunked")
         for field in [("Authorization", f"Bearer {cluster.admin_token}"), framing, *headers]:
             connection.putheader(*field)

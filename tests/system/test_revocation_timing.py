@@ -15,6 +15,7 @@ import pytest
 import requests
 from cryptography.hazmat.primitives import serialization
 
+import known_bugs
 from harness import BIN_DIRECTORY, check_problem, wait_until
 from test_credential_sources import create_outside_token
 from test_credentials import get_statuses, wait_for_status
@@ -107,6 +108,18 @@ def test_gateway_that_missed_a_revocation_loads_it_before_it_acts(cluster):
     assert cluster.get("/file").ok
 
 
+def test_heartbeat_of_a_primary_with_an_outdated_version_confirms_nothing(shared_cluster, directory):
+    cluster, subject = shared_cluster, directory[1:]
+    cluster.write_file(directory, b"")
+    token = cluster.create_token(subject, "storage.modify:/")
+    with contextlib.closing(cluster.connect_to_catalog()) as connection:
+        # Like a deposed primary, the server then answers heartbeats, but completes no load_membership.
+        connection.cursor().execute("SELECT pg_advisory_lock(20, 0)")
+        cluster.run_fta("token", "revoke", "--subject", subject)
+        time.sleep(1.5)  # The promise begins after two heartbeat intervals.
+        check_problem(cluster.delete(directory, token=token), 401, "revoked")
+
+
 def test_subject_revocation_does_not_depend_on_the_issuing_clock(shared_cluster, make_clock_environment):
     def create_token(clock_offset):
         return shared_cluster.run_fta("token", "create", "--subject=alice", "--scope=storage.read:/",
@@ -121,10 +134,26 @@ def test_subject_revocation_does_not_depend_on_the_issuing_clock(shared_cluster,
         earlier_token = later_token
 
 
-def test_user_whose_name_starts_like_a_node_subject_can_be_revoked(shared_cluster):
-    token = shared_cluster.create_token("node:detector", "storage.read:/")
-    shared_cluster.run_fta("token", "revoke", "--subject", "node:detector")
-    wait_for_status(shared_cluster, token, 401)
+@known_bugs.expect_failure("X53: a token from a fast clock and a catalog outage outlasts its subject's revocation")
+def test_token_that_was_created_without_the_catalog_is_revoked(cluster, make_clock_environment):
+    cluster.kill("catalog-0")
+    token = cluster.run_fta("token", "create", "--subject=alice", "--scope=storage.read:/",
+                            env=make_clock_environment("+1h")).stdout.strip()
+    cluster.up()
+    control_token = cluster.create_token("alice", "storage.read:/")
+    cluster.run_fta("token", "revoke", "--subject", "alice")
+    wait_for_status(cluster, control_token, 401)
+    with known_bugs.check_promise():
+        assert get_statuses(cluster, token) == {401}
+
+
+@pytest.mark.parametrize("subject, expected_status", [("node:detector", 0), ("node:buffer-0", 1)])
+def test_user_whose_name_starts_like_a_node_subject_can_be_revoked(shared_cluster, directory, subject, expected_status):
+    tokens = [shared_cluster.create_token(subject, "storage.read:/", *scopes) for scopes in ([], ["fta.internal"])]
+    assert shared_cluster.run_fta("token", "revoke", "--subject", subject, check=False).returncode == expected_status
+    for token in tokens:
+        wait_for_status(shared_cluster, token, 401)
+    shared_cluster.write_file(directory, b"content", endpoint=0)  # The second replica needs the token of buffer-0.
 
 
 @contextlib.contextmanager

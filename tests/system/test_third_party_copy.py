@@ -64,7 +64,7 @@ def serve_responses():
                 for value in values if isinstance(values, list) else [values]:
                     self.send_header(name, value)
             self.end_headers()
-            self.wfile.write(body if self.command == "GET" else b"")
+            self.wfile.write(b"" if self.command == "HEAD" else body)
 
         do_GET = do_HEAD = do_PUT = respond
 
@@ -273,6 +273,20 @@ def test_push_verifies_the_digest_in_the_response_to_put(site, peer, directory):
     site.write_file(directory, b"content")
     peer.responses = {("PUT", "/file"): (201, {"Digest": "adler32=00000001"}, b""), "/file": (200, {}, b"content")}
     assert "adler32=00000001" in copy(site, directory, Destination=peer.url + "/file", **UNVERIFIED)
+
+
+@pytest.mark.parametrize("digested_content, framing, body, expected_outcome", [
+    (b"other", {}, b"Created", "failure"),
+    (b"other", {"Content-Length": []}, b"", "failure"),
+    (b"other", {"Content-Length": [], "Transfer-Encoding": "chunked"}, b"0\r\n\r\n", "failure"),
+    (b"content", {}, b"Created", "success"),
+    (b"Created", {}, b"Created", "success")])
+def test_digest_in_the_response_to_put_describes_the_file_or_the_body(site, peer, directory, digested_content, framing,
+                                                                      body, expected_outcome):
+    site.write_file(directory, b"content")
+    headers = {"Digest": f"adler32={zlib.adler32(digested_content):08x}", **framing}
+    peer.responses = {("PUT", "/file"): (201, headers, body), "/file": (200, {}, b"content")}
+    assert copy(site, directory, Destination=peer.url + "/file", **UNVERIFIED).startswith(expected_outcome)
 
 
 def test_push_fails_if_success_comes_with_100_continue(make_cluster):

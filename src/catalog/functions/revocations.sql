@@ -29,8 +29,6 @@ BEGIN
     RETURN make_error('invalid_argument', 'a token id is 32 hexadecimal digits, like token_id in the access log');
   ELSIF octet_length(request->>'name') NOT BETWEEN 1 AND max_name_bytes THEN
     RETURN make_error('invalid_argument', format('a subject has 1 to %s bytes', max_name_bytes));
-  ELSIF EXISTS (SELECT FROM nodes WHERE 'node:' || name = request->>'name') THEN
-    RETURN make_error('invalid_argument', 'the token of a node cannot be revoked; rotate the signing key');
   ELSIF is_caller_revoked(request->'caller') THEN
     RETURN make_error('unauthenticated', 'invalid bearer token: revoked');
   END IF;
@@ -43,6 +41,10 @@ BEGIN
       clock_skew_s = greatest(excluded.clock_skew_s,  -- The covered period never shrinks.
                               revocations.clock_skew_s - greatest(excluded.revoked_at_s - revocations.revoked_at_s, 0))
   RETURNING * INTO revocation;
+  IF EXISTS (SELECT FROM nodes WHERE 'node:' || name = revocation.name) THEN
+    RETURN make_error('invalid_argument', 'the token of a node cannot be revoked; rotate the signing key. Any other '
+                                          'token with this subject has been revoked');
+  END IF;
   RETURN to_jsonb(revocation);
 END $$;
 

@@ -1,7 +1,7 @@
 -- See stage_operations.h.
 
 CREATE FUNCTION get_request_id(request jsonb) RETURNS uuid LANGUAGE sql STABLE
-RETURN CASE WHEN request->>'request_id' ~ '^[0-9a-f]{32}$' THEN (request->>'request_id')::uuid END;
+RETURN CASE WHEN request->>'request_id' ~ '^[0-9a-fA-F]{32}$' THEN (request->>'request_id')::uuid END;
 
 CREATE FUNCTION get_path_keys(paths jsonb) RETURNS uuid[] LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
