@@ -26,7 +26,8 @@ def test_stage_release_and_delete_are_executed_once(shared_cluster, directory):
     request_id = cluster.stage([directory], headers=key)
     cluster.wait_until_staged(request_id)
     cluster.release("none", [directory], headers=key)
-    assert [request["pinned_count"] for request in cluster.run_fta_json("requests")] == [1]
+    assert [request["pinned_count"] for request in cluster.run_fta_json("requests")
+            if request["request_id"] == request_id] == [1]
     for _ in range(2):
         get_json(cluster.delete(f"/api/v1/stage/{request_id}", headers=key))
     assert cluster.stage([directory], headers=key) == request_id

@@ -179,10 +179,22 @@ def test_redirect_of_a_node_with_a_slow_clock_is_valid(cluster, make_clock_envir
         assert requests.get(url).content == content
 
 
-def test_token_without_a_revocation_version_is_revoked_if_the_catalog_is_behind(cluster, make_clock_environment):
+def create_token_without_version(cluster, clock_offset_s):
     key = serialization.load_pem_private_key((cluster.directory / "secrets/signing_key.pem").read_bytes(), None)
     issuer = f"https://{cluster.config['cluster']['cluster_id']}.fta.invalid"
-    token = create_outside_token(key, iss=issuer, aud=issuer, exp=None, iat=time.time() + 3600)
+    return create_outside_token(key, iss=issuer, aud=issuer, exp=None, iat=time.time() + clock_offset_s)
+
+
+def test_revocation_covers_an_issuer_clock_that_is_under_a_minute_ahead(shared_cluster):
+    covered_token = create_token_without_version(shared_cluster, 59)
+    shared_cluster.run_fta("token", "revoke", "--subject", "alice")
+    later_token = create_token_without_version(shared_cluster, 62)
+    wait_for_status(shared_cluster, covered_token, 401)
+    assert get_statuses(shared_cluster, later_token) == {200}
+
+
+def test_token_without_a_revocation_version_is_revoked_if_the_catalog_is_behind(cluster, make_clock_environment):
+    token = create_token_without_version(cluster, 3600)
     assert cluster.get("/metrics", token=token).ok
     with run_gateway(cluster, make_clock_environment("+1h")):
         assert cluster.request("POST", "/api/admin/revoke_tokens", endpoint=0,
