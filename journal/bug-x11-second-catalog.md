@@ -10,6 +10,11 @@
 a new member only if a listed member answers with a catalog. With every node stopped, plain `up` on new machines has the same inputs as a first
 installation; the nodes then refuse the empty catalog as older than what they have seen (R7).
 
+That refusal also stopped the documented restore on replacement machines with new member names, as an independent test of the fix,
+run by a model, confirmed. `up` now refuses only while a node is still connected to a catalog, which takes `lease_timeout_s` to
+find out. Otherwise the member starts, with a lasting mark that keeps all members from creating a catalog
+(`test_replacement_of_an_unreachable_catalog_creates_no_second_one`).
+
 **Cost.** The first `up` of a member's machine takes up to 1.4 s longer if other machines do not answer.
 
 **Test.** `test_inventory_that_names_no_current_member_is_refused`.

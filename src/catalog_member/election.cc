@@ -78,6 +78,7 @@ ElectionStatus Election::get_status() const {
           .is_forced = now_s_ < forced_until_s_,
           .is_running = server_.is_running,
           .is_empty = server_.is_empty,
+          .forbids_creation = server_.forbids_creation,
           .is_fenced = is_order_in(OrderKind::fence, OrderProgress::done),
           .position = server_.position,
           .unreachable_names = server_.unreachable_names};
@@ -281,6 +282,10 @@ Order Election::advance_without_leader(const Statuses& voters) {
   const size_t empty_count = std::ranges::count_if(voters, [&](const auto& voter) {
     return voter.is_empty && voter.position == WalPosition() && (voter.is_fenced || voter.name == name_);
   });
+  if (empty_count == state_.members.names.size() && std::ranges::any_of(voters, &ElectionStatus::forbids_creation)) {
+    wait_reason_ = "all members are empty, but the cluster has had a catalog; list its members, or run restore-catalog";
+    return {};
+  }
   if (empty_count == state_.members.names.size() && name_ == state_.members.names.front()) return {OrderKind::create};
   if (std::ranges::any_of(voters, &ElectionStatus::is_eligible)) return {};
   // Members can be compared only at the same position.

@@ -55,13 +55,14 @@ struct ElectionStatus {
   bool is_forced = false;    // An operator lets any majority that includes it elect.
   bool is_running = false;
   bool is_empty = false;
+  bool forbids_creation = false;
   bool is_fenced = false;  // `position` is final.
   WalPosition position;
   std::vector<std::string> unreachable_names;  // The members whose running PostgreSQL it cannot connect to.
   bool operator==(const ElectionStatus&) const = default;
   FTA_FIELDS(ElectionStatus, name, incarnation, term, members, role, vote, successor, is_saved, has_learned_term,
              is_caught_up, has_leader, is_eligible, is_forced, is_running, is_empty, is_fenced, position,
-             unreachable_names)
+             forbids_creation, unreachable_names)
 };
 
 struct ElectionMessage {
@@ -105,7 +106,8 @@ struct ServerState {
   bool is_empty = false;       // It has no copy, or an unfinished one.
   bool is_verified = false;
   bool is_disk_full = false;
-  bool is_stalled = false;  // As the primary, it no longer serves requests.
+  bool forbids_creation = false;  // The cluster has had a catalog, so empty members must wait for it or its restore.
+  bool is_stalled = false;        // As the primary, it no longer serves requests.
   // Exact once a fence is done, except that it is an upper bound if the server cannot run. Otherwise a lower bound.
   WalPosition position;
   std::vector<std::string> unreachable_names;  // See ElectionStatus.

@@ -177,6 +177,7 @@ void Supervisor::report_state(const ExecutorState& state) {
       std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS ||
       get_monotonic_s() > unreachable_since_s_ + kUnreachableTimeoutS;
   server.is_disk_full = directory_.is_disk_full();
+  server.forbids_creation = config_.forbids_catalog_creation;
   server.unreachable_names = watchdog_->list_unreachable_members();
   verifier_.record_copy_number(server.copy_number);
   server.is_verified = verifier_.get_state().is_verified;

@@ -175,7 +175,9 @@ struct ClusterConfig {
   std::vector<NodeConfig> nodes;
   // Orders the machines' lists of backup nodes. It is a Unix time in microseconds.
   int64_t inventory_version = 0;
-  FTA_FIELDS(ClusterConfig, cluster_id, secrets_directory, catalog_password, libraries, nodes, inventory_version)
+  bool forbids_catalog_creation = false;  // This machine's member was added while the cluster's catalog was down.
+  FTA_FIELDS(ClusterConfig, cluster_id, secrets_directory, catalog_password, libraries, nodes, inventory_version,
+             forbids_catalog_creation)
 };
 
 // Reads the resolved configuration that `fta cluster up` wrote for `ftad`.

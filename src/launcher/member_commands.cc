@@ -24,14 +24,16 @@ Status command_member(const std::filesystem::path& directory, const std::string&
   return run(members, *node);
 }
 
-// Returns the name of a running node of this cluster, or "". A node answers only once it has joined a catalog.
-std::string find_joined_node(const ClusterConfig& config, const http::Client& client) {
+// Returns the name of a running node of this cluster, or "". A node answers only once it has joined a catalog. With
+// `must_be_connected`, that catalog must have answered it within lease_timeout_s.
+std::string find_joined_node(const ClusterConfig& config, const http::Client& client, bool must_be_connected) {
+  const std::string query =
+      http::format_query({{"cluster_id", config.cluster_id}, {"catalog", must_be_connected ? "connected" : ""}});
   std::map<std::string, std::future<bool>> calls;
   for (const NodeConfig& node : config.nodes) {
     if (node.role == Role::catalog || node.role == Role::backup) continue;
     calls[node.name] = std::async(std::launch::async, [&] {
-      const auto response = client.send(
-          {.url = get_node_url(config, node) + "/healthz" + http::format_query({{"cluster_id", config.cluster_id}})});
+      const auto response = client.send({.url = get_node_url(config, node) + "/healthz" + query});
       return response && response->is_success();
     });
   }
@@ -92,21 +94,23 @@ Status update_members(const ClusterConfig& config, const auth::Secrets& secrets,
   }
 }
 
-Status check_catalog_is_listed(const HostPlan& plan, const std::vector<NodeConfig>& previous_members,
-                               const auth::Secrets& secrets, bool updates_members) {
+Result<bool> check_catalog_is_listed(const HostPlan& plan, const std::vector<NodeConfig>& previous_members,
+                                     const auth::Secrets& secrets, bool updates_members) {
   const Members members(plan.config, secrets);
   const auto is_listed = [&](const std::string& name) { return members.find_node(name) != nullptr; };
   if (std::ranges::none_of(plan.node_names, is_listed) ||
       std::ranges::any_of(previous_members, is_listed, &NodeConfig::name)) {
-    return {};
+    return false;
   }
   std::string evidence = "--update-members changes an existing catalog";
+  if (!updates_members && find_joined_node(plan.config, members.get_client(), false).empty()) return false;
+  if (std::ranges::any_of(members.get_states(), [](const auto& entry) { return entry.second.term > 0; })) return false;
   if (!updates_members) {
-    const std::string node_name = find_joined_node(plan.config, members.get_client());
-    if (node_name.empty()) return {};
-    evidence = fmt::format("the running node {} has joined a catalog", node_name);
+    sleep_for(plan.config.settings.lease_timeout_s);  // The catalog can have been lost a moment ago.
+    const std::string node_name = find_joined_node(plan.config, members.get_client(), true);
+    if (node_name.empty()) return true;
+    evidence = fmt::format("the running node {} is connected to a catalog", node_name);
   }
-  if (std::ranges::any_of(members.get_states(), [](const auto& entry) { return entry.second.term > 0; })) return {};
   return make_error(
       ErrorCode::invalid_argument,
       "{}, but none of the inventory's members {} answers with one, so they could create a second catalog; "

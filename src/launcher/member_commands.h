@@ -15,10 +15,11 @@ namespace fta::launcher {
 Status check_retained_members(const ClusterConfig& config, const std::vector<NodeConfig>& previous_members,
                               const auth::Secrets& secrets);
 
-// Fails if the cluster has a catalog that none of the listed members runs, so that this machine's member could help to
-// create a second one. It asks the listed members and nodes, unless one of `previous_members` is listed.
-Status check_catalog_is_listed(const HostPlan& plan, const std::vector<NodeConfig>& previous_members,
-                               const auth::Secrets& secrets, bool updates_members);
+// Fails if the cluster has a running catalog that none of the listed members runs. Returns true if its catalog is lost
+// or down instead, so that this machine's member must not help to create a second one. It asks the listed members and
+// nodes, unless one of `previous_members` is listed.
+Result<bool> check_catalog_is_listed(const HostPlan& plan, const std::vector<NodeConfig>& previous_members,
+                                     const auth::Secrets& secrets, bool updates_members);
 
 // Changes the catalog's members to those of `config`. A clone can take hours, so it fails with `timeout` only after
 // start_timeout_s without progress. It ends with the first error of `check_processes`.

@@ -108,20 +108,15 @@ Status check_copy_authorities(const HostPlan& plan) {
   return {};
 }
 
-// A refusal on a new machine still creates its cluster directory, which restore-catalog needs.
-Status check_member_list(const HostPlan& plan, const auth::Secrets& secrets, const UpOptions& options) {
-  auto previous = Host::open(plan.directory);
-  const auto has_run_or_was_restored = [](const NodeStatus& node) {
-    return std::filesystem::exists(node.log_path) ||
-           std::filesystem::exists(std::filesystem::path(node.data_directory) /
-                                   catalog_member::Postgresql::kDataDirectory);
-  };
-  const bool is_new = !previous || std::ranges::none_of(previous->get_status().nodes, has_run_or_was_restored);
-  const auto members = is_new ? std::vector<NodeConfig>() : select_nodes(previous->get_config().nodes, Role::catalog);
+// Sets plan.config.forbids_catalog_creation.
+Status check_member_list(HostPlan& plan, const auth::Secrets& secrets, const UpOptions& options) {
+  const ClusterConfig previous = read_cluster_config(plan.directory).value_or(ClusterConfig());
+  const std::vector<NodeConfig> members = select_nodes(previous.nodes, Role::catalog);
   FTA_TRY(check_retained_members(plan.config, members, secrets));
-  Status status = check_catalog_is_listed(plan, members, secrets, options.updates_members);
-  if (!status && is_new) FTA_TRY(Host::create(plan.directory, plan.config, plan.node_names));
-  return status;
+  const bool is_catalog_down = FTA_TRY(check_catalog_is_listed(plan, members, secrets, options.updates_members));
+  plan.config.forbids_catalog_creation =
+      is_catalog_down || (previous.forbids_catalog_creation && previous.cluster_id == secrets.cluster_id);
+  return {};
 }
 
 // Gives a local cluster its previous ports if they are free. Returns nullptr if running nodes hold the reservation.

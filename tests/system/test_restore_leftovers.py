@@ -10,13 +10,14 @@ from catalog_harness import MEMBERS
 from harness import wait_until
 from inventory_harness import FULL_HOST, Inventory
 
+DATA_HOST = FULL_HOST.replace('{role = "catalog"}, ', "")
 MEMBER_HOST = 'nodes = [{role = "catalog"}]'
 
 
 @pytest.mark.parametrize("restored_index, name", [(0, "host0-catalog"), (2, "replacement2")])
 def test_restored_member_forgets_members_that_were_lost_with_their_machines(make_cluster, restored_index, name):
     inventory = Inventory(make_cluster, 103, backup_nodes=1, start_timeout_s=60)
-    inventory.entries = {0: FULL_HOST, 1: FULL_HOST.replace('{role = "catalog"}, ', ""), 2: MEMBER_HOST, 3: MEMBER_HOST}
+    inventory.entries = {0: FULL_HOST, 1: DATA_HOST, 2: MEMBER_HOST, 3: MEMBER_HOST}
     inventory.start_hosts()
     host = inventory.hosts[0]
     host.write_file("/file", b"content")
@@ -27,14 +28,30 @@ def test_restored_member_forgets_members_that_were_lost_with_their_machines(make
     host.kill("host0-catalog")
     shutil.rmtree(host.get_data_directory("host0-catalog") / "postgresql")
     inventory.write_file()
-    assert "second catalog" in inventory.start_host(2, check=False).stderr
+    for index in (2, 3):
+        inventory.start_host(index)
+        inventory.hosts[index].down()
     restored_host = inventory.hosts[restored_index]
     restored_host.run_fta("cluster", "restore-catalog", name, "--from",
                           inventory.hosts[1].get_data_directory("host1-backup"))
-    inventory.start_host(restored_index)
-    wait_until(lambda: inventory.start_host(3, check=False).returncode == 0, description="the restored member's term")
+    inventory.start_host(3)  # Before the restored member.
     inventory.start_hosts()
     assert host.read_file("/file") == b"content"
+
+
+def test_replacement_of_an_unreachable_catalog_creates_no_second_one(make_cluster):
+    inventory = Inventory(make_cluster, 103, backup_nodes=0)
+    inventory.entries = {0: DATA_HOST, 1: DATA_HOST, 2: MEMBER_HOST}
+    inventory.start_hosts()
+    inventory.hosts[2].down()
+    inventory.entries[3] = inventory.entries.pop(2)
+    inventory.write_file()
+    for _ in range(2):  # The second time, no running node shows that there is a catalog.
+        inventory.start_host(3)
+        wait_until(lambda: "restore-catalog" in inventory.hosts[3].get_node("host3-catalog", True)["detail"])
+        for index in inventory.entries:
+            inventory.hosts[index].down()
+    assert not list(inventory.hosts[3].directory.glob("*/postgresql*"))
 
 
 @pytest.mark.settings(backup_nodes=1, start_timeout_s=60)
