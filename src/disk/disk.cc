@@ -71,6 +71,23 @@ Result<std::optional<std::string>> read_disk_id(const Disk& disk) {
 
 bool is_read_only(const fs::path& directory) { return ::access(directory.c_str(), W_OK) != 0 && errno == EROFS; }
 
+bool is_complete_copy(const fs::path& original, const fs::path& copy) try {
+  if (original == copy) return true;
+  if (!fs::is_directory(copy) || fs::is_empty(copy)) return false;
+  const auto read_modification_time = [](const fs::path& path) {
+    return std::chrono::floor<std::chrono::seconds>(fs::last_write_time(path));  // tar keeps only seconds.
+  };
+  const auto is_copied = [&](const fs::directory_entry& entry) {
+    const fs::path path = copy / entry.path().lexically_relative(original);
+    return !entry.is_regular_file() ||
+           (fs::file_size(path) == entry.file_size() && read_modification_time(path) >= read_modification_time(entry));
+  };
+  constexpr auto kOptions = fs::directory_options::skip_permission_denied;  // For lost+found.
+  return !fs::exists(original) || std::ranges::all_of(fs::recursive_directory_iterator(original, kOptions), is_copied);
+} catch (const fs::filesystem_error&) {
+  return false;
+}
+
 Result<std::string> create_disk_id(const Disk& disk) {
   FTA_TRY(create_synced_directories(disk.directory));
   const Identity identity{kFormatVersion, disk.cluster_id, disk.owner.name, generate_random_id()};

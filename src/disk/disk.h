@@ -35,6 +35,10 @@ Result<std::optional<std::string>> read_disk_id(const Disk& disk);
 // True if `directory` is on a file system that is mounted read-only, as after `errors=remount-ro`.
 bool is_read_only(const std::filesystem::path& directory);
 
+// True if the directory `copy` has every regular file of `original`, with the same size and no earlier modification
+// time. An `original` that is absent, as after `mv`, has no files. False after any other error.
+bool is_complete_copy(const std::filesystem::path& original, const std::filesystem::path& copy);
+
 // Creates the directory, and gives it a new identity unless it has one. Concurrent callers get the same id.
 Result<std::string> create_disk_id(const Disk& disk);
 

@@ -58,7 +58,12 @@ void defer_node_changes(Host& host, HostPlan& plan, std::vector<std::string>& ch
       changes.push_back("the removal of " + node.name);
       has_pending_removal = true;
     } else if (previous != previous_nodes.end()) {
-      defer_fields(*previous, *std::ranges::find(plan.config.nodes, node.name, &NodeConfig::name), changes);
+      NodeConfig& next = *std::ranges::find(plan.config.nodes, node.name, &NodeConfig::name);
+      NodeConfig current = *previous;
+      if (node.pid == 0 && disk::is_complete_copy(current.data_directory, next.data_directory)) {
+        current.data_directory = next.data_directory;
+      }
+      defer_fields(current, next, changes);
     }
   }
   // A new node can be a running one under another name, with its port and directory.
@@ -68,15 +73,28 @@ void defer_node_changes(Host& host, HostPlan& plan, std::vector<std::string>& ch
   }
 }
 
+// A node that the inventory has dropped can be one.
+bool has_running_tape_server(Host& host, const std::string& library_name) {
+  const std::vector<NodeConfig>& nodes = host.get_config().nodes;
+  return std::ranges::any_of(host.get_status().nodes, [&](const NodeStatus& status) {
+    const auto node = std::ranges::find(nodes, status.name, &NodeConfig::name);
+    return status.role == Role::tape && status.pid != 0 && (node == nodes.end() || node->library == library_name);
+  });
+}
+
 // All tape servers of a library must use one directory.
-void defer_library_changes(const Host& host, ClusterConfig& config, std::vector<std::string>& changes) {
+void defer_library_changes(Host& host, ClusterConfig& config, std::vector<std::string>& changes) {
   const std::vector<disk::Disk> disks = host.list_disks();
   for (const LibraryConfig& previous : host.get_config().libraries) {
     const catalog::DiskOwner owner{catalog::DiskKind::library, previous.name};
     if (std::ranges::count(disks, owner, &disk::Disk::owner) == 0) continue;
     const auto next = std::ranges::find(config.libraries, previous.name, &LibraryConfig::name);
     if (next != config.libraries.end()) {
-      defer_fields(previous, *next, changes);
+      LibraryConfig current = previous;
+      if (!has_running_tape_server(host, current.name) && disk::is_complete_copy(current.directory, next->directory)) {
+        current.directory = next->directory;
+      }
+      defer_fields(current, *next, changes);
     } else if (std::ranges::count(config.nodes, previous.name, &NodeConfig::library) > 0) {
       changes.push_back("the removal of " + previous.name);
       config.libraries.push_back(previous);

@@ -16,7 +16,8 @@ Status save_config_file_keys(const UpOptions& options);
 Status restore_settings(const std::filesystem::path& directory, const Settings& previous);
 
 // Nodes read their configuration only at start. If any node of `host` runs, resets the settings and this machine's
-// nodes and libraries in `plan` to the values in use, and describes each difference.
+// nodes and libraries in `plan` to the values in use, and describes each difference. A directory that no node uses
+// moves at once if the new one is a complete copy, which a restart on the previous one would outdate.
 Result<std::vector<std::string>> defer_changes(Host& host, HostPlan& plan);
 
 // Unlike other nodes, backup nodes follow the inventory at once: one that it does not list confirms nothing.

@@ -1,4 +1,7 @@
-"""`up` reports every edit of a machine's nodes and libraries, and applies none beside running nodes."""
+"""`up` reports every edit of a machine's nodes and libraries, and applies only finished moves beside running nodes."""
+
+import os
+import shutil
 
 import pytest
 
@@ -52,3 +55,27 @@ def test_only_a_new_cluster_needs_the_default_pools(inventory):
     inventory.write_file()
     assert "no library with a tape server is in pool-1" in inventory.start_host(1, check=False).stderr
     inventory.start_host(0)
+
+
+@pytest.mark.parametrize("is_copy_outdated", [False, True])
+def test_stopped_nodes_move_only_to_a_complete_copy(make_cluster, is_copy_outdated):
+    inventory = Inventory(make_cluster, 102, backup_nodes=0, tape_copies=1)
+    inventory.entries = {0: FULL_HOST, 1: 'nodes = [{role = "buffer"}]'}
+    inventory.start_hosts()
+    host = inventory.hosts[0]
+    host.kill("host0-tape", "host0-buffer")
+    for name in ("library", "buffer"):
+        shutil.copytree(host.directory / f"host0-{name}", host.directory / f"new-{name}")
+    if is_copy_outdated:
+        inventory.start_host(0, "--wait")
+        host.write_file("/file", b"content")
+        host.wait_until_archived(["/file"])
+        host.kill("host0-tape", "host0-buffer")
+    inventory.entries[0] = (FULL_HOST.replace("{tapes", '{directory = "new-library", tapes')
+                            .replace('"buffer"', '"buffer", data_directory = "new-buffer"'))
+    inventory.write_file()
+    result = inventory.start_host(0, "--wait", check=False)
+    prefix = "host0" if is_copy_outdated else "new"
+    assert [os.path.basename(os.readlink(f"/proc/{host.get_node(name, True)['pid']}/cwd"))
+            for name in ("host0-tape", "host0-buffer")] == [f"{prefix}-library", f"{prefix}-buffer"]
+    assert result.returncode == is_copy_outdated
