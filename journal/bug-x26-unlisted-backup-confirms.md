@@ -8,4 +8,8 @@
 
 **Fix.** Only the slots of the nodes in the catalog's list count. A running node that is not listed has an alarm.
 
-**Tests.** `test_backup_node_of_a_dropped_host_confirms_nothing`.
+An independent test of this fix, run by a model, found that an added host that took over the last backup node ended the backup at
+once, and commits were acknowledged without any until that host had a base backup. Dropped nodes now count, and run, until then.
+
+**Tests.** `test_backup_node_of_a_dropped_host_confirms_nothing`,
+`test_dropped_backup_node_counts_until_a_listed_one_has_a_base_backup`.

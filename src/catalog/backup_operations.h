@@ -10,9 +10,9 @@ namespace fta::catalog {
 // that a quorum of the members has, so only a restore or a forced promotion can lose it.
 inline constexpr std::string_view kConfirmationPrefix = "fta-confirmation";
 
-// Changes nothing unless inventory_version exceeds the recorded one. Returns true if any backup node counts.
+// Changes nothing unless inventory_version exceeds the recorded one. Returns the names of the backup nodes that count.
 struct RecordBackupInventory {
-  FTA_OPERATION(record_backup_inventory, single, bool)
+  FTA_OPERATION(record_backup_inventory, single, std::vector<std::string>)
   int64_t inventory_version = 0;
   std::vector<std::string> node_names;
   FTA_FIELDS(RecordBackupInventory, inventory_version, node_names)

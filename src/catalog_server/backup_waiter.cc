@@ -41,7 +41,7 @@ BackupWaiter::BackupWaiter(const ClusterConfig& config, const NodeConfig& member
 
 bool BackupWaiter::register_commit(const Batch& batch, const Commit& commit) {
   // The term begins with this call, and a backup node repeats it before it streams.
-  if (batch.get_function() == catalog::RecordBackupInventory::kFunction && commit.responses.back() != "false") {
+  if (batch.get_function() == catalog::RecordBackupInventory::kFunction && commit.responses.back() != "[]") {
     has_backup_nodes_ = true;
   }
   if (!has_backup_nodes_ || commit.lsn == 0 || std::ranges::none_of(batch.calls, &Call::waits_for_backup)) return false;

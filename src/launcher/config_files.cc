@@ -1,5 +1,6 @@
 #include "launcher/config_files.h"
 
+#include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
 #include <boost/algorithm/string.hpp>
@@ -257,6 +258,7 @@ Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::st
   Inventory inventory;
   inventory.settings.backup_nodes = kUnsetCount;
   FTA_TRY(read_toml_file(path, inventory));
+  const int file_backup_count = inventory.settings.backup_nodes;
   if (apply_overrides) FTA_TRY(apply_overrides(inventory.settings));
   FTA_TRY(check_host_spellings(inventory.hosts));
   const bool has_explicit_backup_count = inventory.settings.backup_nodes != kUnsetCount;
@@ -284,9 +286,14 @@ Result<HostPlan> read_inventory(const std::filesystem::path& path, const std::st
   }
   const auto backup_count = std::ssize(select_nodes(plan.config.nodes, Role::backup));
   if (has_explicit_backup_count && backup_count < inventory.settings.backup_nodes) {
-    return make_error(ErrorCode::invalid_argument,
-                      "backup_nodes is {}, but {} provides only {}; list more nodes with role = \"backup\"",
-                      inventory.settings.backup_nodes, path.string(), backup_count);
+    const std::string problem =
+        fmt::format("backup_nodes is {}, but {} provides only {}; list more nodes with role = \"backup\"",
+                    inventory.settings.backup_nodes, path.string(), backup_count);
+    if (inventory.settings.backup_nodes != file_backup_count) {
+      return make_error(ErrorCode::invalid_argument, "{}", problem);
+    }
+    // The file's value is a maximum, so that its machines still start after the removal of a host.
+    spdlog::warn("{}", problem);
   }
   return plan;
 }

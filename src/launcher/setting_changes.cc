@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "catalog/backup_operations.h"
+#include "catalog/catalog.h"
 #include "common/clock.h"
 #include "common/settings.h"
 
@@ -156,6 +157,15 @@ Status stop_unlisted_backup_nodes(Host& host, const HostPlan& plan) {
   std::vector<NodeStatus*> nodes;
   for (NodeStatus& node : host.get_status().nodes) {
     if (node.role == Role::backup && std::ranges::count(plan.node_names, node.name) == 0) nodes.push_back(&node);
+  }
+  const catalog::RecordBackupInventory inventory = catalog::make_backup_inventory(plan.config);
+  if (std::ranges::any_of(nodes, &NodeStatus::pid) && !inventory.node_names.empty()) {
+    constexpr double kTimeoutS = 10;
+    const auto counted_names = catalog::Catalog(plan.config, {.waits_for_backup = false}).call(inventory, kTimeoutS);
+    std::erase_if(nodes, [&](const NodeStatus* node) {
+      const bool is_on_another_host = std::ranges::count(inventory.node_names, node->name) > 0;
+      return !is_on_another_host && (!counted_names || std::ranges::count(*counted_names, node->name) > 0);
+    });
   }
   return nodes.empty() ? Status() : host.stop_nodes(nodes);
 }

@@ -20,7 +20,8 @@ Status restore_settings(const std::filesystem::path& directory, const Settings& 
 // moves at once if the new one is a complete copy, which a restart on the previous one would outdate.
 Result<std::vector<std::string>> defer_changes(Host& host, HostPlan& plan);
 
-// Unlike other nodes, backup nodes follow the inventory at once: one that it does not list confirms nothing.
+// Unlike other nodes, backup nodes follow the inventory without a restart. A dropped one keeps running until the
+// catalog answers that it no longer counts.
 Status stop_unlisted_backup_nodes(Host& host, const HostPlan& plan);
 
 // Returns the ClusterConfig::inventory_version of `plan`: the time of the inventory's last modification, or of the

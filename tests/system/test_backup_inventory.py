@@ -74,6 +74,32 @@ def test_up_stops_a_backup_node_that_another_host_has_taken_over(inventory):
     wait_until(lambda: list_streams() == [("fta_backup_host0_backup",), ("fta_backup_host3_backup",)], 20)
 
 
+def test_dropped_backup_node_counts_until_a_listed_one_has_a_base_backup(inventory):
+    inventory.settings["backup_nodes"] = 1
+    inventory.start_hosts()
+    host = inventory.hosts[0]
+    inventory.entries[3] = 'nodes = [{role = "buffer"}]'  # It takes over the only backup node.
+    inventory.write_file()
+    inventory.start_host(0)
+    host.write_file("/file", b"content")
+    assert host.get_node_names("backup") == ["host0-backup"]
+    host.run_fta("cluster", "pause", "host0-backup")
+    check_no_acknowledgement(host)
+    host.run_fta("cluster", "resume", "host0-backup")
+    inventory.start_host(3, "--wait")
+    inventory.hosts[3].kill("host3-backup")
+    check_no_acknowledgement(host)
+    inventory.start_host(0)
+    assert host.get_node_names("backup") == []
+
+
+def test_inventory_with_more_backup_nodes_than_it_provides_starts(inventory):
+    inventory.settings["backup_nodes"] = 2
+    inventory.entries[3] = BACKUP_HOST
+    inventory.write_file()
+    assert "provides only 1" in inventory.start_host(3).stderr
+
+
 def test_backup_node_count_can_be_overridden_and_is_never_reduced_silently(inventory):
     inventory.settings["backup_nodes"] = 0
     inventory.write_file()

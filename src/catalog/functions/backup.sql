@@ -1,16 +1,30 @@
 -- The state of the backup nodes. See docs/backup.md.
 
+CREATE VIEW listed_backup_nodes AS SELECT name FROM backup_inventory, unnest(node_names) name;
+
+-- The nodes that confirm commits.
+CREATE VIEW counted_backup_nodes AS
+SELECT name, 'fta_backup_' || translate(name, '-.', '__') slot_name
+FROM backup_inventory, unnest(node_names || former_node_names) name
+WHERE name = ANY (node_names) OR name NOT IN (SELECT nodes.name FROM nodes WHERE is_removed);
+
 -- See backup_operations.h.
 CREATE FUNCTION record_backup_inventory(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE new_version bigint := coalesce((request->>'inventory_version')::bigint, 0);
+DECLARE
+  new_version bigint := coalesce((request->>'inventory_version')::bigint, 0);
+  new_names text[] := to_text_array(request->'node_names');
 BEGIN
-  UPDATE backup_inventory SET inventory_version = new_version, node_names = to_text_array(request->'node_names')
+  UPDATE backup_inventory
+  SET inventory_version = new_version, node_names = new_names, former_node_names = ARRAY(
+        SELECT node_name FROM base_backups
+        WHERE node_name = ANY (node_names || former_node_names) AND new_names <> '{}'
+              AND NOT EXISTS (SELECT FROM base_backups WHERE node_name = ANY (new_names)))
   WHERE inventory_version < new_version;
-  RETURN to_jsonb((SELECT node_names = '{}' FROM backup_inventory) IS NOT TRUE);
+  IF NOT EXISTS (SELECT FROM backup_inventory) THEN  -- R10: a lost row proves nothing.
+    RETURN to_jsonb(new_names || ARRAY(SELECT node_name FROM base_backups));
+  END IF;
+  RETURN to_jsonb(ARRAY(SELECT name FROM counted_backup_nodes));
 END $$;
-
-CREATE VIEW listed_backup_nodes AS
-SELECT name, 'fta_backup_' || translate(name, '-.', '__') slot_name FROM backup_inventory, unnest(node_names) name;
 
 -- Called by a backup node, outside execute_batch. The WAL record makes it a quorum commit even if no row changes.
 CREATE FUNCTION record_base_backup(backup_name text, has_base boolean) RETURNS void LANGUAGE plpgsql
@@ -18,6 +32,7 @@ SET search_path = fta, public AS $$
 BEGIN
   IF has_base THEN
     INSERT INTO base_backups VALUES (backup_name) ON CONFLICT DO NOTHING;
+    UPDATE backup_inventory SET former_node_names = '{}' WHERE backup_name = ANY (node_names);
   ELSE
     DELETE FROM base_backups WHERE node_name = backup_name;
   END IF;
@@ -32,11 +47,12 @@ CREATE FUNCTION get_backup_position(options jsonb) RETURNS jsonb LANGUAGE plpgsq
 SET search_path = fta, public AS $$
 DECLARE
   backup_lsn pg_lsn := (SELECT max(restart_lsn) FROM pg_get_replication_slots() slots
-                        WHERE slots.slot_name::text IN (SELECT listed.slot_name FROM listed_backup_nodes listed));
+                        WHERE slots.slot_name::text IN (SELECT counted.slot_name FROM counted_backup_nodes counted));
   -- Without a base backup, no wait would make a commit restorable. R10: a lost row of backup_inventory proves nothing.
   must_wait boolean := options @> '{"is_synchronous": true}'
     AND (backup_lsn IS NOT NULL OR EXISTS (
-           SELECT FROM base_backups WHERE (SELECT node_name = ANY (node_names) FROM backup_inventory) IS NOT FALSE));
+           SELECT FROM base_backups
+           WHERE node_name IN (SELECT name FROM counted_backup_nodes) OR NOT EXISTS (SELECT FROM backup_inventory)));
   confirmation_lsn pg_lsn := '0/0';
 BEGIN
   IF options->>'confirmation' IS NOT NULL THEN
@@ -64,4 +80,4 @@ SELECT name source, 'the inventory lists this backup node, but it has not starte
 FROM listed_backup_nodes WHERE name NOT IN (SELECT name FROM nodes WHERE NOT is_removed)
 UNION ALL
 SELECT name, 'the most recently modified inventory does not list this backup node, so it confirms no commit'
-FROM nodes WHERE role = 'backup' AND is_alive AND name NOT IN (SELECT name FROM listed_backup_nodes);
+FROM nodes WHERE role = 'backup' AND is_alive AND name NOT IN (SELECT name FROM counted_backup_nodes);
