@@ -75,6 +75,7 @@ def test_migration_toward_a_library_that_is_down_does_not_stop_reclaim(cluster):
                       buffer_nodes=2, reclaim_deadline_s=10)
 def test_full_buffer_leaves_space_to_repack_large_files(cluster):
     contents = write_archived_files(cluster, "/data", [200_000] * 2)
+    wait_until(lambda: cluster.list_alarm_sources("no scratch tape"))
     cluster.write_file("/unarchived", bytes(50_000))
     wait_until(lambda: max(get_gauges(cluster, "ingest_available_bytes")) < 850_000, description="the headroom")
     cluster.fill_buffer(bytes(50_000))
