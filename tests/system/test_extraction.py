@@ -30,6 +30,7 @@ def list_contents(directory):
 
 
 def test_dump_extracts_files_whose_names_collide(shared_cluster, directory, tmp_path):
+    archive_file(shared_cluster, f"{directory}-other", b"live")  # An emptied tape would take no further file.
     archive_file(shared_cluster, f"{directory}/run", b"0")
     shared_cluster.run_fta("rm", f"{directory}/run")
     for name, content in [("run/file", b"1"), ("é" * 127, b"2"), ("é" * 127, b"3")]:

@@ -108,7 +108,7 @@ def fill_disk(directory, free_bytes):
 
 def test_primary_with_a_full_disk_resigns(catalog, small_disk_member):
     catalog.make_primary(small_disk_member)
-    catalog.query_as_superuser("CHECKPOINT")
+    catalog.query_as_superuser("CHECKPOINT", name=small_disk_member)
     fill_disk(catalog.get_data_directory(small_disk_member), 8 << 20)
     catalog.wait_for_leader("catalog", excluded_name=small_disk_member)
     catalog.check_rows()
