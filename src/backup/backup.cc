@@ -9,6 +9,7 @@
 #include "backup/chain.h"
 #include "backup/confirmation.h"
 #include "backup/primary_session.h"
+#include "backup/segment_copies.h"
 #include "catalog/backup_operations.h"
 #include "catalog/membership.h"
 #include "common/clock.h"
@@ -168,6 +169,7 @@ class BackupNode {
     const bool has_base = !find_newest_base(list_chains(node_.data_directory)).empty();
     FTA_TRY(session_->record_base_backup(has_base || attempt_.publication_lsn));
     FTA_TRY(select_chain());
+    FTA_TRY(save_differing_segment(chain_, *session_));
     is_confirming_ = FTA_TRY(try_make_restorable());
     FTA_TRY(is_confirming_ ? session_->create_slot() : session_->drop_slot());
     std::vector<std::string> arguments = {"--synchronous", "--no-loop", "--directory", chain_ / "wal"};
@@ -237,6 +239,9 @@ class BackupNode {
     const int64_t first_index = FTA_TRY(read_base_range(bases[1])).start_lsn / kSegmentBytes;
     for (const SegmentFile& file : list_segment_files(chain_ / "wal")) {
       if (file.segment.index < first_index) FTA_TRY(move_to_trash(file.path, node_.data_directory));
+    }
+    for (const SegmentFile& file : list_saved_segments(chain_)) {
+      if (file.segment.index < first_index) FTA_TRY(move_to_trash(file.path.parent_path(), node_.data_directory));
     }
     return {};
   }

@@ -69,6 +69,11 @@ Result<std::string> PrimarySession::read_segment_head(const Segment& segment) {
       run_query("SELECT encode(pg_read_binary_file('pg_wal/' || $1, 0, 8192, true), 'hex')", segment.format_name())));
 }
 
+Result<std::string> PrimarySession::hash_segment_head(const Segment& segment, int64_t byte_count) {
+  return run_query(fmt::format("SELECT encode(sha256(pg_read_binary_file('pg_wal/' || $1, 0, {})), 'hex')", byte_count),
+                   segment.format_name());
+}
+
 Result<ServerPositions> PrimarySession::read_positions() {
   const std::string sql = fmt::format(R"sql(
     SELECT json_build_object(

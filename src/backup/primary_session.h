@@ -32,6 +32,8 @@ class PrimarySession {
 
   Result<TimelineHistory> read_history();
   Result<std::string> read_segment_head(const Segment& segment);
+  // Returns the SHA-256 of the first `byte_count` bytes as hexadecimal digits.
+  Result<std::string> hash_segment_head(const Segment& segment, int64_t byte_count);
   Result<ServerPositions> read_positions();
 
   // A stream confirms commits only through the node's replication slot. Either call ends a stream that uses it.

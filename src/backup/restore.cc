@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "backup/confirmation.h"
+#include "backup/segment_copies.h"
 #include "backup/wal_merge.h"
 #include "backup/wal_records.h"
 #include "common/file.h"
@@ -102,6 +103,7 @@ Result<fs::path> assemble_data_directory(const PathList& sources, const fs::path
     for (const fs::path& chain : chains) {
       std::ranges::copy(list_bases(chain), std::back_inserter(bases));
       std::ranges::copy(list_segment_files(chain / "wal"), std::back_inserter(files));
+      std::ranges::copy(list_saved_segments(chain), std::back_inserter(files));
     }
     if (const auto confirmation = find_last_confirmation(chains)) confirmations.push_back(*confirmation);
   }
