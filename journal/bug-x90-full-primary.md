@@ -6,7 +6,7 @@
 
 **Cause.** Recycled WAL segments need no space, so the probes still committed. A full disk only barred a candidacy.
 
-**Fix.** The primary resigns if its disk is full and another member is eligible. An earlier trial had removed this rule,
+**Fix.** The primary resigns if its disk is full and the others can elect without it, since it may be unable to save a vote. An earlier trial had removed this rule,
 because it added a failover under short faults (availability.md).
 
 **Cost.** That failover.

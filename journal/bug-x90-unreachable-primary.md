@@ -14,6 +14,12 @@ been enough: its promotion gives the member the highest position, which the othe
 firewall appears within 3 s before the election and the others are no caught-up majority; electing without that position
 would give up the tolerance of an old disk.
 
+**Review.** An independent test of the fix, run by a model, found a regression. With one of three members down, the unreachable primary
+resigned although its open stream still committed, and the standby could not stream the remaining WAL. It now resigns only if the others can
+elect without it. The same test reproduced the remaining stall, with all three running. A member now copies the WAL files through the
+supervisor of a member whose PostgreSQL it cannot reach. That leaves a firewall that also blocks the supervisor's port.
+`tests/system/test_member_firewall.py` has these cases.
+
 **Cost.** Each server gets one unauthenticated connection a second from each member.
 
 **Tests.** `test_server_that_rejects_new_connections_is_restarted`, `test_primary_to_which_no_member_can_connect_resigns`,

@@ -30,8 +30,13 @@ Order Election::advance_primary() {
     return member.name != name_ && member.is_eligible && member.is_caught_up && is_requested(member.name);
   });
   if (is_reachable()) reachable_at_s_ = now_s_;
-  const bool needs_successor = !server_.is_verified || !is_requested(name_) || server_.is_disk_full ||
-                               now_s_ > reachable_at_s_ + kUnreachableTimeoutS;
+  // An impaired primary still commits, but may be unable to vote or to supply its WAL after it has resigned.
+  const bool is_impaired = server_.is_disk_full || now_s_ > reachable_at_s_ + kUnreachableTimeoutS;
+  const auto is_other_voter = [&](const ElectionStatus& member) {
+    return member.name != name_ && member.is_caught_up && member.is_running;
+  };
+  const bool needs_successor =
+      !server_.is_verified || !is_requested(name_) || (is_impaired && is_quorum(select_members(is_other_voter)));
   if (is_order_in(OrderKind::lead, OrderProgress::failed) || server_.is_stalled ||
       now_s_ > progress_at_s_ + kResignTimeoutS || (!successors.empty() && needs_successor)) {
     step_down(successors.empty() ? 0 : kResignedS);

@@ -233,9 +233,11 @@ Status OrderExecutor::mirror_member() {
   FTA_TRY(fence_server());
   if (state_.server.is_empty)
     return make_error(ErrorCode::unavailable, "an empty member cannot mirror {}", source.name);
+  const ElectionStatus own = runner_.update_election(std::mem_fn(&Election::get_status));
+  const bool is_reachable = std::ranges::count(own.unreachable_names, source.name) == 0;
   for (const ElectionStatus& peer : runner_.update_election(std::mem_fn(&Election::list_live_peers))) {
-    if (peer.name != source.name || peer.is_running) continue;
-    spdlog::info("copying the WAL files of {}, whose PostgreSQL cannot start", source.name);
+    if (peer.name != source.name || (peer.is_running && is_reachable)) continue;
+    spdlog::info("copying the WAL files of {}, whose PostgreSQL accepts no connection", source.name);
     FTA_TRY(stop_server());
     const Status status = fetch_wal_files(members_, source, postgresql_.get_wal_path(), state_.server.position);
     FTA_TRY(fence_server());
