@@ -15,3 +15,4 @@ The same case after a growth from two needs the second member to have missed the
 
 **Tests.** `test_disk_from_before_the_growth_from_one_member_loses_no_commit`. The simulation now grows lists of one and two, and detects
 the mutation `ignore_grown_inventory`.
+The remaining case is the expected failure `test_machine_from_before_the_growth_does_not_lead_while_the_others_are_down`.

@@ -18,3 +18,4 @@ find out. Otherwise the member starts, with a lasting mark that keeps all member
 **Cost.** The first `up` of a member's machine takes up to 1.4 s longer if other machines do not answer.
 
 **Test.** `test_inventory_that_names_no_current_member_is_refused`.
+The remaining case is the expected failure `test_inventory_that_names_no_current_member_is_refused_while_every_node_is_stopped`.

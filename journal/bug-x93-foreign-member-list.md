@@ -11,4 +11,8 @@
 data and shows the cause. A file of an earlier release counts as foreign if it has the address of none of the inventory's
 members. The check is made at the supervisor's start only.
 
-**Tests.** `test_member_on_the_disk_of_another_cluster_stays_out`.
+**Review.** An independent test of the fix, run by a model, exchanged the data directory under a running supervisor. The stall rule discarded
+the other catalog's data, because the supervisor had cached its own system identifier. It now reads the identifier for each comparison,
+and uses the cached one only if `pg_control` is damaged.
+
+**Tests.** `test_member_on_the_disk_of_another_cluster_stays_out`, `test_disk_of_another_cluster_that_appears_under_a_running_supervisor_is_kept`.

@@ -117,7 +117,10 @@ bool Postgresql::needs_more_wal() const {
 }
 
 Result<std::string> Postgresql::get_system_id() {
-  if (system_id_.empty() && !is_empty()) system_id_ = FTA_TRY(read_control_value("Database system identifier"));
+  if (is_empty()) return system_id_;
+  // Another disk can have been mounted. A damaged file does not replace the known identifier.
+  system_id_ = read_file(get_data_path() + "/global/pg_control").and_then(parse_system_id).value_or(system_id_);
+  if (system_id_.empty()) system_id_ = FTA_TRY(read_control_value("Database system identifier"));
   return system_id_;
 }
 

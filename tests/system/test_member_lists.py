@@ -2,12 +2,15 @@
 
 import json
 import os
+import re
 import shutil
+import signal
 import time
 
 import pytest
 
-from catalog_harness import MEMBERS, Catalog
+import known_bugs
+from catalog_harness import MEMBERS, Catalog, signal_processes
 from harness import run_fta, wait_until
 from test_member_wal_loss import ELECTION_S
 
@@ -92,6 +95,37 @@ def test_inventory_that_names_no_current_member_is_refused(make_cluster):
     assert result.returncode != 0 and "second catalog" in result.stderr
 
 
+def get_settled_detail(site, index):
+    return wait_until(lambda: re.search("^primary$|have answered", site.get_detail(index)))[0]
+
+
+@known_bugs.expect_failure("X11: a machine with a disk and an inventory from before the growth leads alone")
+def test_machine_from_before_the_growth_does_not_lead_while_the_others_are_down(make_cluster):
+    site = Site(make_cluster, 70, [0])
+    first = site.hosts[0]
+    first.copy_disk("host0-catalog")
+    site.write_inventory([0, 1, 2])
+    site.start_member(1)
+    site.start_member(2, "--update-members", "--wait")
+    for index in (2, 1, 0):
+        site.hosts[index].kill(f"host{index}-catalog")
+    first.replace_disk("host0-catalog", "old")
+    first.start("host0-catalog")
+    detail = get_settled_detail(site, 0)
+    with known_bugs.check_promise():
+        assert detail != "primary"
+
+
+@known_bugs.expect_failure("X11: with every node stopped, an inventory of only new members creates a second catalog")
+def test_inventory_that_names_no_current_member_is_refused_while_every_node_is_stopped(make_cluster):
+    site = Site(make_cluster, 71, [0])
+    site.hosts[0].down()
+    site.write_inventory([3])
+    result = site.start_member(3, "--wait", check=False)
+    with known_bugs.check_promise():
+        assert result.returncode != 0
+
+
 def test_update_replaces_the_primary(make_cluster):
     site = Site(make_cluster, 64, [0, 1, 2])
     site.hosts[0].run_fta("cluster", "switchover", "host0-catalog")
@@ -145,3 +179,22 @@ def test_member_on_the_disk_of_another_cluster_stays_out(catalog, make_cluster, 
     catalog.check_rows()
     assert json.loads(state_path.read_text()) == saved
     assert (state_path.parent / "postgresql/base").exists()
+
+
+def test_disk_of_another_cluster_that_appears_under_a_running_supervisor_is_kept(catalog, make_cluster):
+    other_host = Site(make_cluster, 69, [0]).hosts[0]
+    other_host.down()
+    name = catalog.get_roles()[2]
+    data_directory = catalog.get_data_directory(name) / "postgresql"
+    catalog.pause(name)
+    for title in ("postgres: ", "postgres -D"):
+        signal_processes(catalog, [name], title, signal.SIGKILL)
+    data_directory.rename(data_directory.with_name("hidden"))
+    (other_host.get_data_directory("host0-catalog") / "postgresql").rename(data_directory)
+    catalog.resume(name)
+
+    def is_discarded():
+        return "discarding the" in catalog.read_log(name)
+    wait_until(lambda: is_discarded() or "system identifier" in catalog.get_node(name, True)["detail"])
+    assert not is_discarded()
+    catalog.check_rows()
