@@ -10,3 +10,8 @@
 
 **Test.** `test_release_reports_listed_paths_that_are_no_files` and `test_release_follows_a_moved_file` in
 `tests/system/test_cli_outcomes.py`.
+
+**Follow-up.** An independent test of the fix, run by a model, found that a file that had moved to the requested path of
+another stayed pinned, and was counted as released. A path now releases both files that it names. Cost, not measured: a
+second index lookup for each path. Test: `test_release_follows_a_file_to_the_requested_path_of_another` in
+`tests/system/test_cli_pins.py`.

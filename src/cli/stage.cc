@@ -5,6 +5,7 @@
 
 #include "cli/recall_reporter.h"
 #include "cli/walk.h"
+#include "common/parallel.h"
 
 namespace fta::cli {
 namespace {
@@ -75,16 +76,21 @@ Status report_failures(client::Client& client, const std::vector<catalog::StageF
   return {};
 }
 
-// A pin can expire or be released while the command waits for other files.
+// While the command waits for other files, a pin can expire or be released, and a replica's node can fail.
 Status report_evicted_files(client::Client& client, const std::vector<std::string>& paths, Progress& progress) {
   const auto localities = FTA_TRY(client.get_localities(paths));
-  for (size_t index = 0; index < paths.size(); ++index) {
-    if (localities[index] && is_online(*localities[index])) continue;
-    progress.add_failure(
-        paths[index], {ErrorCode::not_found,
-                       "it was staged, but is no longer on disk under this path; its pin may have ended (--lifetime)"});
-  }
-  return {};
+  return run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
+    if (localities[index] && is_online(*localities[index])) return {};
+    const auto entry = client.get_entry(paths[index]);
+    if (!entry && entry.error().is_retryable()) return tl::unexpected(entry.error());
+    Error error{ErrorCode::not_found,
+                "it was staged, but is no longer on disk under this path; its pin may have ended (--lifetime)"};
+    if (entry && entry->is_pinned && entry->locality != catalog::Locality::lost) {
+      error = {ErrorCode::unavailable, "it is pinned, but its replica is unavailable"};
+    }
+    progress.add_failure(paths[index], error);
+    return {};
+  });
 }
 
 // The server takes a malformed id for a placeholder, and would then drop the pins of all the user's requests.

@@ -221,9 +221,9 @@ BEGIN
          array_agg(number - 1) FILTER (WHERE path_key IS NULL) unknown_indexes INTO members
   FROM unnest(get_path_keys(paths), resolve_paths(to_text_array(paths))) WITH ORDINALITY listed (key, entry_id, number)
        LEFT JOIN LATERAL (SELECT path_key FROM stage_files WHERE request_id = id AND path_key = key
-                          UNION ALL
-                          SELECT path_key FROM stage_files WHERE file_id = entry_id AND (request_id = id) IS TRUE
-                          LIMIT 1) member ON true;
+                          UNION  -- After moves, a path can be one file's requested path and another's present one.
+                          SELECT path_key FROM stage_files
+                          WHERE file_id = entry_id AND (request_id = id) IS TRUE) member ON true;
   PERFORM finish_stage_files(id, members.path_keys);
   RETURN make_item_count(0) || jsonb_build_object('unknown_indexes', members.unknown_indexes);
 END $$;

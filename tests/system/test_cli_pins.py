@@ -1,0 +1,28 @@
+"""`fta stage` and `fta release` report the real state of pins after moves and node failures."""
+
+import pytest
+
+from harness import wait_until
+from test_cli_outcomes import count_pins, write_files
+
+pytestmark = pytest.mark.settings(catalog_members=1)
+
+
+def test_release_follows_a_file_to_the_requested_path_of_another(cluster):
+    write_files(cluster, "/logs", "1", "2")
+    request_id, = cluster.run_fta_json("stage", "/logs")["request_ids"]
+    cluster.run_fta("mv", "/logs/2", "/logs/3")
+    cluster.run_fta("mv", "/logs/1", "/logs/2")
+    assert cluster.run_fta_json("release", "--request", request_id, "/logs") == {"file_count": 2}
+    assert count_pins(cluster, request_id) == 0
+
+
+def test_stage_is_retryable_while_a_pinned_file_is_offline(cluster):
+    cluster.evict(write_files(cluster, "", "file"))
+    request_id, = cluster.run_fta_json("stage", "/file")["request_ids"]
+    node_names = [name for name, in cluster.query_catalog("SELECT name FROM replicas JOIN nodes USING (node_id)")]
+    cluster.kill(*cluster.get_node_names("tape"))
+    cluster.kill(*node_names)
+    wait_until(lambda: cluster.get_locality("/file") == "TAPE")
+    result = cluster.run_fta("stage", "--request", request_id, check=False)
+    assert result.returncode == 75 and "it is pinned" in result.stderr, result.stderr
