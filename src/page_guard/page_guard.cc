@@ -1,6 +1,7 @@
 #include "page_guard/page_guard.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "common/process.h"
@@ -25,9 +26,23 @@ std::string get_descriptor_path(const File& file) {
   return fmt::format("/proc/{}/fd/{}", ::getpid(), file.get_descriptor());
 }
 
+// The kernel would end the process with SIGXFSZ, or report only ENOMEM.
+Status check_resource_limits(size_t table_bytes) {
+  for (const auto& [resource, option] : {std::pair(RLIMIT_FSIZE, "-f"), {RLIMIT_AS, "-v"}}) {
+    if (rlimit limit{}; ::getrlimit(resource, &limit) == 0 && limit.rlim_cur < table_bytes) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the page guard maps a sparse memory file of {} bytes, but the limit is {} bytes; "
+                        "start the member with `ulimit {} unlimited`",
+                        table_bytes, limit.rlim_cur, option);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<PageGuard>> PageGuard::create() {
+  FTA_TRY(check_resource_limits(PageTable::get_memory_bytes(kMaxFileCount)));
   std::unique_ptr<PageGuard> guard(new PageGuard);
   guard->library_file_ = FTA_TRY(create_memory_file());
   FTA_TRY(guard->library_file_.write_at(0, {kLibraryBegin, kLibraryEnd}));

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import os
 import pathlib
+import resource
 import signal
 import subprocess
 
@@ -239,3 +240,15 @@ def test_postgresql_does_not_run_if_the_guard_cannot_load(make_cluster):
     cluster.run_fta("cluster", "start", "catalog-0", check=False)  # The timeout can have preceded PostgreSQL's start.
     wait_until(lambda: "could not load library" in cluster.read_log("catalog-0"), description="the failed start")
     assert "ready to accept" not in cluster.read_log("catalog-0")
+
+
+def test_member_names_a_file_size_limit_that_prevents_the_guard(make_cluster):
+    catalog = start_catalog(make_cluster().directory, catalog_members=1)
+    catalog.kill("catalog-0")
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (16 << 30, limits[1]))
+    try:
+        catalog.run_fta("cluster", "start", "catalog-0", check=False)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    wait_until(lambda: "`ulimit -f unlimited`" in catalog.read_log("catalog-0"), description="the message")
