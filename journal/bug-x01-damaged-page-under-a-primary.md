@@ -39,3 +39,19 @@ stalls replaced it. A copy that is known to be damaged is now discarded before e
 In that campaign, seeds 9500 and 9503 to 9506 also failed, as `unreadable_file`, and the rest was not run. In the two that were examined, the final read-back
 proceeded steadily at about 12 files a second until its 90 s ended. The clusters shared a disk, and the load average was about 150 on 32 cores. That is the likely cause, but it is not proven.
 After the fix for 9501, and with the data in RAM, 9500 to 9519 passed in one run: 310,217 operations, and the damaged member led in 16.
+
+## Tables that a crash left locked
+
+An independent review of the fix, run by a model, found a remaining case. The guard trusts its first read of a page, so it depends on the pass. That left out
+tables that replay had locked, and still verified the member. After a crash of all members under an exclusive lock on `entries`, a member with a
+stale page of that table led. An acknowledged file then answered 404 for the 25 s of the run, and no member was judged damaged.
+
+A check after the promotion would be too late, because a hint bit sends the page to the standbys. The comparison therefore reads the files of such relations,
+after a restartpoint on both members, and compares the pages that neither has changed since. It compares their items: by PostgreSQL's source, two backends that
+log a hint at once can leave different LSNs on intact members. It costs one restartpoint on each member, only while a relation is locked.
+Locked sequences and visibility maps are not compared until the next pass, and a sole copy has no witness.
+
+**Test:** `test_damage_to_a_relation_that_a_crash_left_locked_is_found_before_a_promotion` in `tests/system/test_damage_verdicts.py`.
+
+The same review found that `ulimit -f` ended the member without a message when it created the guard's table. It now names the limit
+(`test_member_names_a_file_size_limit_that_prevents_the_guard`).

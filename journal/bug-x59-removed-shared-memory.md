@@ -7,6 +7,6 @@
 **Cause:** Any missing file counted as damage. The supervisor's own connection still worked, so it restarted nothing.
 
 **Fix:** A file error is damage only if it names a data file. The watchdog opens a session every 3 s, and restarts a server that cannot open its shared memory.
-`dynamic_shared_memory_type = mmap` would avoid those files, but would write that memory to the disk.
+Since [X20](bug-x20-shared-memory-segments.md), those files exist only if `catalog_parameters` selects POSIX segments, so the test does.
 
 **Test:** `test_members_without_their_shared_memory_files_are_restarted` in `tests/system/test_damage_verdicts.py`.

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "catalog_member/file_comparison.h"
 #include "catalog_member/pass.h"
 #include "catalog_member/transaction_statuses.h"
 #include "common/clock.h"
@@ -101,14 +102,15 @@ Status erase_rows_of_hidden_commits(MemberPair& members, const Relation& relatio
   return {};
 }
 
-// Returns the relations that either member has, each with the greater of its sizes.
+// Returns the relations that either member has, each with the greater of its sizes, and locked only if both are.
 Result<std::map<int64_t, Relation>> merge_relations(MemberPair& members, std::optional<int64_t> oid = {}) {
   std::map<int64_t, Relation> merged;
-  const auto lists = FTA_TRY(members.query_both([&](Session& session) { return list_relations(session, oid); }));
+  const auto lists = FTA_TRY(members.query_both([&](Session& session) { return list_all_relations(session, oid); }));
   for (const std::vector<Relation>& relations : lists) {
     for (const Relation& relation : relations) {
-      int64_t& block_count = merged.emplace(relation.oid, relation).first->second.block_count;
-      block_count = std::max(block_count, relation.block_count);
+      Relation& entry = merged.emplace(relation.oid, relation).first->second;
+      entry.block_count = std::max(entry.block_count, relation.block_count);
+      if (relation.locked_file_path.empty()) entry.locked_file_path.clear();
     }
   }
   return merged;
@@ -145,7 +147,7 @@ class ComparisonPass {
       FTA_TRY(members.synchronize_members());
       const auto extensions = FTA_TRY(members.query_both(find_extensions));
       extensions_ = extensions[extensions[0].pageinspect.empty() ? 0 : 1];
-      relations = FTA_TRY(merge_relations(members));
+      relations = FTA_TRY(list_unlocked_relations(members));
       return {};
     }));
     FTA_TRY(run_check(members, "pg_xact", [&](bool) -> Status {
@@ -161,12 +163,41 @@ class ComparisonPass {
     const std::vector<Step> steps = FTA_TRY(plan_steps(members, relations));
     FTA_TRY(run_steps(steps, options_, stop_,
                       [&](size_t thread_index, const Step& step) { return compare_step(pairs_[thread_index], step); }));
+    FTA_TRY(compare_locked_relations(members));
     // After a failover the members' histories can have forked, and WAL positions no longer order their reads. That can
     // only invent a difference: a damaged item is unmatched in any order of the reads.
     if (result_.difference.empty()) return {};
     return run_check(members, "pg_wal", [&](bool) -> Status {
       if (FTA_TRY(members.query_texts(kLatestTimelineSql)) == timelines) return {};
       return make_error(ErrorCode::unavailable, "a new timeline began during the pass");
+    });
+  }
+
+  // Adds the others to locked_relations_.
+  Result<std::map<int64_t, Relation>> list_unlocked_relations(MemberPair& members, std::optional<int64_t> oid = {}) {
+    const std::map<int64_t, Relation> relations = FTA_TRY(merge_relations(members, oid));
+    std::map<int64_t, Relation> unlocked;
+    const std::lock_guard lock(mutex_);
+    for (const auto& entry : relations) {
+      (entry.second.locked_file_path.empty() ? unlocked : locked_relations_).insert(entry);
+    }
+    return unlocked;
+  }
+
+  Status compare_locked_relations(MemberPair& members) {
+    if (locked_relations_.empty() || extensions_.pageinspect.empty()) return {};
+    const int64_t redo_lsn = FTA_TRY(write_restartpoints(members));  // Its failure, as on a full disk, is no damage.
+    return run_check(members, "locked relations", [&](bool) -> Status {
+      for (const auto& [oid, relation] : locked_relations_) {
+        if (relation.kind == RelationKind::sequence) continue;  // A primary's page differs from its WAL record.
+        const std::set<int64_t> blocks = FTA_TRY(compare_relation_files(members, relation, redo_lsn, extensions_));
+        if (blocks.empty()) continue;
+        result_.difference.relations[relation.name] = {.is_index = true,  // Its items are pages.
+                                                       .item_count = blocks.size(),
+                                                       .first_block = *blocks.begin(),
+                                                       .last_block = *blocks.rbegin()};
+      }
+      return {};
     });
   }
 
@@ -213,7 +244,7 @@ class ComparisonPass {
       if (!is_retry) return compare_range(members, *step.relation, step.range);
       // The relation can have been altered or dropped.
       FTA_TRY(members.synchronize_members());
-      for (const auto& [oid, relation] : FTA_TRY(merge_relations(members, step.relation->oid))) {
+      for (const auto& [oid, relation] : FTA_TRY(list_unlocked_relations(members, step.relation->oid))) {
         FTA_TRY(compare_range(members, relation, step.range));
       }
       return {};
@@ -273,6 +304,7 @@ class ComparisonPass {
 
   std::mutex mutex_;
   Comparison result_;
+  std::map<int64_t, Relation> locked_relations_;
   std::set<int64_t> file_ids_;
   std::set<int64_t> tape_ids_;
 };

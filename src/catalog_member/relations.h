@@ -14,7 +14,9 @@ struct Relation {
   RelationKind kind = RelationKind::table;  // System catalogs and TOAST tables are tables.
   int64_t block_count = 0;
   std::string hashed_columns;  // Of a table, each after a comma.
-  FTA_FIELDS(Relation, oid, name, kind, block_count, hashed_columns)
+  // Not empty if replay holds a lock that keeps queries from the relation. block_count is then 0.
+  std::string locked_file_path;
+  FTA_FIELDS(Relation, oid, name, kind, block_count, hashed_columns, locked_file_path)
 };
 
 struct BlockRange {
@@ -33,7 +35,9 @@ struct ExtensionSchemas {
 Result<ExtensionSchemas> find_extensions(Session& session);
 
 // Returns the WAL-logged tables, sequences and valid B-tree indexes; with `oid`, only that one, if it still exists.
-// A standby omits those that unfinished DDL has locked: if its primary has crashed, only a promotion releases them.
+Result<std::vector<Relation>> list_all_relations(Session& session, std::optional<int64_t> oid = {});
+
+// Omits those that unfinished DDL has locked on a standby: if its primary has crashed, only a promotion releases them.
 Result<std::vector<Relation>> list_relations(Session& session, std::optional<int64_t> oid = {});
 
 // True if replay holds a lock that keeps queries from a relation.
@@ -42,6 +46,10 @@ Result<bool> has_locked_relations(Session& session);
 // Returns a query for the items in `range`, with the columns `tid` and `hash`. An item is a visible row version, the
 // value of a sequence, or an index page. Intact members have equal items at equal WAL positions.
 std::string make_item_query(const Relation& relation, BlockRange range, const ExtensionSchemas& extensions);
+
+// Returns a query for the `block`, `lsn` and `hash` of each page of `range` in the file of a locked table or index.
+// `hash` is 0 for a page without items. Precondition: `range` does not cross a multiple of 1 GiB.
+std::string make_file_page_query(const Relation& relation, BlockRange range, const ExtensionSchemas& extensions);
 
 // Returns a query for the `hash` of each of the first `block_count` pages of several indexes.
 std::string make_index_group_query(const std::vector<int64_t>& oids, int64_t block_count,

@@ -13,7 +13,7 @@ import pytest
 
 from catalog_harness import MEMBERS, signal_processes, start_catalog
 from harness import DEFAULT_SETTINGS, wait_until
-from page_damage import evict_shared_buffers
+from page_damage import Page, evict_shared_buffers
 from test_catalog_verification import count_stale_rows, prepare_stale_page, wait_until_independent
 
 
@@ -51,7 +51,10 @@ def test_standby_whose_last_restartpoint_is_a_shutdown_checkpoint_is_intact(make
     wait_for_new_passes(catalog, lambda: list_damaged_members(catalog))
 
 
-def test_members_without_their_shared_memory_files_are_restarted(catalog):
+def test_members_without_their_shared_memory_files_are_restarted(make_cluster):
+    """With the default parameters PostgreSQL has no such files."""
+    catalog = start_catalog(make_cluster().directory,
+                            catalog_parameters="dynamic_shared_memory_type=posix,min_dynamic_shared_memory=0")
     primary, *standbys = catalog.get_roles()
     for name in standbys:
         pid = (catalog.get_member(name).postgresql_directory / "postmaster.pid").read_text().split()[0]
@@ -116,3 +119,39 @@ def test_sole_copy_leads_after_a_crash_under_an_exclusive_lock(make_cluster):
         cluster.kill("catalog-0")
     cluster.up()
     assert cluster.read_file("/file") == b"content"
+
+
+@pytest.mark.parametrize("relation, damage", [("locked", "stale"), ("locked_pkey", "truncated")])
+def test_damage_to_a_relation_that_a_crash_left_locked_is_found_before_a_promotion(catalog, relation, damage):
+    def freeze_table():
+        member.query("VACUUM FREEZE public.locked")
+        return member.query("SELECT bool_and(all_frozen) FROM amcheck.pg_visibility_map('public.locked')")[0][0]
+
+    wait_until_independent(catalog)
+    name, member = catalog.wait_for_leader("catalog"), catalog.get_member()
+    catalog.query_catalog("CREATE TABLE public.locked (id int PRIMARY KEY) WITH (autovacuum_enabled = off)")
+    catalog.query_catalog("INSERT INTO public.locked SELECT generate_series(1, 300)")  # Two pages.
+    member.query("CHECKPOINT")
+    page = Page(member.find_relation_path(f"public.{relation}"), 1)
+    stale_content = page.read()
+    catalog.query_catalog("INSERT INTO public.locked VALUES (0)")
+    wait_until(freeze_table)  # Otherwise a hint bit of the next primary would replace the damaged page.
+    member.query("CHECKPOINT")
+    with contextlib.closing(catalog.connect_to_catalog()) as connection:
+        connection.cursor().execute("BEGIN; LOCK TABLE public.locked")
+        catalog.insert_rows(1)  # Flushes the record of the lock.
+        for standby in set(MEMBERS) - {name}:
+            catalog.wait_for_replay(standby)
+        catalog.kill_all()
+    if damage == "truncated":
+        page.truncate_file()
+    else:
+        page.write(stale_content)
+    log_length = len(catalog.read_log(name))
+    catalog.start(*MEMBERS)
+    verdict = wait_until(lambda: re.search("verified this copy|(is damaged|it differs).*",
+                                           catalog.read_log(name)[log_length:]), description="the first verdict")
+    assert "public.locked" in verdict[0]
+    catalog.check_recovery()
+    assert [catalog.get_member(name).query("SELECT count(*) FROM public.locked") for name in MEMBERS] == 3 * [[(301,)]]
+    assert list_damaged_members(catalog) == [name]
