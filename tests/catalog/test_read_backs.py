@@ -39,3 +39,15 @@ def test_salvageable_copy_of_a_full_pool_is_read_if_the_other_is_corrupt(catalog
     catalog.maintain()
     assert catalog.query("SELECT tape_id FROM recall_jobs") == [(1,)]
     catalog.delete("/0")
+
+
+def test_read_back_from_before_the_loss_of_a_label_does_not_count(catalog):
+    archive_files(catalog, [(1, 4), (2, 5), (3, 6)])
+    catalog.query("SELECT request_read_backs(ARRAY[file_id], ARRAY[tape_id]) FROM segments WHERE tape_id = 4")
+    catalog.confirm_read_backs()
+    catalog.query("UPDATE tapes SET is_full = true")
+    report_loss(catalog, 1, has_salvageable_data=True)
+    catalog.maintain()
+    assert list_copy_tapes(catalog, "/0") == ["L0-000001", "L1-000001"]
+    catalog.confirm_read_backs()
+    assert list_copy_tapes(catalog, "/0") == ["L1-000001"]

@@ -49,6 +49,14 @@ BEGIN
                    AND EXISTS (SELECT FROM tapes
                                WHERE pool_id = tape.pool_id AND NOT (is_full OR is_repacking OR is_disabled));
   IF tape.has_salvageable_data AND NOT needs_replica THEN
+    -- A read-back from before the loss can be years old, so it does not count.
+    WITH marked AS (
+      UPDATE segments SET has_requested_read_backs = true
+      WHERE file_id = ANY (file_ids) AND bypass_index(tape_id) = tape.tape_id AND has_requested_read_backs IS NULL
+            AND position + length > tape.intact_length
+      RETURNING file_id)
+    UPDATE segments SET is_read_back = NULL
+    WHERE file_id = ANY (ARRAY(TABLE marked)) AND bypass_index(tape_id) <> tape.tape_id AND is_read_back;
     PERFORM request_read_backs(array_agg(file_id), array_agg(tape_id)) FROM tape_copies
     WHERE file_id = ANY (file_ids) AND is_healthy;
   END IF;
