@@ -11,4 +11,7 @@ went to the missing tape.
 turn. A file with an untried copy behind an unreadable label is `UNAVAILABLE`, not `LOST`. One whose every copy has
 failed is still `LOST` until a retry succeeds, because nothing shows that a copy is intact before it is read.
 
-**Test.** Both tests of `tests/catalog/test_unhealthy_copies.py`.
+**Test.** `tests/catalog/test_unhealthy_copies.py`.
+
+**Still open.** That `LOST` also follows I/O errors that showed no wrong byte, because a segment has one flag for both
+kinds of failure. No fix was attempted. `test_read_errors_alone_do_not_make_a_file_lost` is the expected failure.

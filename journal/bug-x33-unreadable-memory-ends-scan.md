@@ -12,3 +12,6 @@ reports `unreadable_tape`. A load of that tape still fails: treating the memory 
 for R7 after a transient error.
 
 **Test.** `test_unreadable_cartridge_memory_hides_no_other_tape` in `tests/system/test_copy_evidence.py`.
+
+**Still open.** The scan does not report the finding to the catalog, so the status has no alarm while no mount needs the
+tape. No fix was attempted. `test_unreadable_cartridge_memory_raises_an_alarm` is the expected failure.

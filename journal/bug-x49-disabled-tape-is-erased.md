@@ -13,3 +13,6 @@ catalog call for each mount that erases something.
 
 **Test.** `tests/system/test_disabled_tape.py`, and `test_disabling_a_tape_fences_its_mount` in
 `tests/catalog/test_grace_period.py`.
+
+**Still open.** A tape server that stalls between that call and the erase still erases a tape that was disabled meanwhile.
+No fix was attempted; `tape disable` would have to wait for the drive. `tests/system/test_disabled_tape.py` has the expected failure.

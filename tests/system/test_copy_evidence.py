@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+import known_bugs
 from harness import wait_until
 from test_tape_recovery import (count_tapes_containing, flip_bit, get_copies, get_server_names, get_tape_path,
                                 replace_first_library, write_evicted_files, write_files)
@@ -12,6 +13,12 @@ from test_tape_recovery import (count_tapes_containing, flip_bit, get_copies, ge
 def wait_for_two_copies(cluster, contents):
     wait_until(lambda: all(count_tapes_containing(cluster, content) >= 2 for content in contents.values()),
                description="two copies of each file in the libraries")
+
+
+def make_memory_unreadable(cluster, tape):
+    memory_path = get_tape_path(cluster, tape).with_suffix(".memory")
+    memory_path.unlink()
+    memory_path.mkdir()  # It can be opened, and every read fails.
 
 
 def test_no_file_is_archived_to_a_loaded_cartridge_that_left_the_library(cluster):
@@ -49,15 +56,27 @@ def test_unreadable_cartridge_memory_hides_no_other_tape(cluster):
     first_tape, second_tape = sorted(get_copies(cluster, path)[0].tape for path in contents)
     servers = get_server_names(cluster, 0)
     cluster.kill(*servers)
-    memory_path = get_tape_path(cluster, first_tape).with_suffix(".memory")
-    memory_path.unlink()
-    memory_path.mkdir()  # It can be opened, and every read fails.
+    make_memory_unreadable(cluster, first_tape)
     get_tape_path(cluster, second_tape).unlink()
     cluster.start(*servers)
     cluster.wait_until_healthy(*servers)
     wait_for_two_copies(cluster, contents)
     violations = cluster.run_fta_json("audit", check=False)["violations"]
     assert [(violation["kind"], violation["subject"]) for violation in violations] == [("unreadable_tape", first_tape)]
+
+
+@known_bugs.expect_failure("X33: a cartridge that the scan cannot read has no alarm until a mount needs it")
+@pytest.mark.settings(catalog_members=1)
+def test_unreadable_cartridge_memory_raises_an_alarm(cluster):
+    write_evicted_files(cluster, file_count=1)
+    tape = get_copies(cluster, "/data/0")[0].tape
+    servers = get_server_names(cluster, 0)
+    cluster.kill(*servers)
+    make_memory_unreadable(cluster, tape)
+    cluster.start(*servers)
+    wait_until(lambda: any(f"cannot scan tape {tape}" in cluster.read_log(name) for name in servers))
+    with known_bugs.check_promise():
+        wait_until(lambda: cluster.list_alarm_sources(tape), 3, "the alarm")
 
 
 def test_migration_to_fewer_copies_repairs_a_corrupt_remaining_copy(cluster):
