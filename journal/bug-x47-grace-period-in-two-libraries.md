@@ -14,3 +14,8 @@ short outage.
 
 **Test.** `WritesUseBlankTapesOfAnotherLibrary` and `WritesWaitOnlyForAShortLibraryOutage` in
 `src/scheduler/grace_period_test.cc`.
+
+**Another case,** found by an independent review that a model ran on a real cluster: a tape with a write mount did not
+count as an alternative. A burst of 6 MB started further mounts, which overwrote two tapes in their grace period while the
+first had 1 GB free. A further mount now takes such a tape only if one mount cannot write the queue within the same 10
+minutes, or the buffer is over half full. Test: `FurtherWriteMountEndsItOnlyForALongQueue`.

@@ -22,3 +22,8 @@ scratch tapes.
 
 The announcement takes a plan and two heartbeats. The system test first filled its 1 MB buffer sooner than that (18 files, against
 14 after 3 s), and failed; it now waits until the nodes report the headroom. A buffer that is full before it is in the open case above.
+
+**That condition missed an outage,** as an independent review by a model showed. With one library down, the buffer filled
+while there was nothing to reclaim, and a later delete in a healthy pool missed its deadline. The headroom now also applies
+while some pools have no usable drive and others do. Test:
+`test_buffer_that_fills_while_a_library_is_down_leaves_space_to_repack`.

@@ -11,7 +11,8 @@ repacked.
 mean file fits on no tape does not start, and its alarm gives the command. Cost: large new files wait under an alarm instead
 of taking the last large tape.
 
-**Still open.** `list_write_tapes` skips a small scratch tape if the mean queued file does not fit, so small files can wait
-behind the large ones. The fix makes that state easier to reach.
+Small files then waited behind the large ones, because `list_write_tapes` skipped a small scratch tape if the mean queued
+file did not fit. It now tests the smallest, and leaves reserved tapes out before it shortens its list. No mount loop
+results: a claim postpones the files that exceed its tape, which empties the queue and resets its minimum.
 
-**Test.** `src/scheduler/repack_starter_test.cc`; `tests/system/test_reclaim_progress.py` has the expected failure.
+**Test.** `src/scheduler/repack_starter_test.cc` and `tests/system/test_reclaim_progress.py`.

@@ -33,7 +33,7 @@ struct QueueSummary {
   int64_t min_position = 0;  // Recalls only, like the next two.
   int64_t max_position = 0;
   int64_t min_request_file_count = 0;
-  // Recalls only. Recomputed after each read mount, so that the tape is not mounted again for a file that was read.
+  // For recalls it is recomputed after each read mount, so that the tape is not mounted again for a file that was read.
   int64_t min_file_bytes = 0;
   FTA_FIELDS(QueueSummary, kind, key, user, job_count, byte_count, oldest_at_s, max_file_bytes, min_position,
              max_position, min_request_file_count, min_file_bytes)

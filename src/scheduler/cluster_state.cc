@@ -250,6 +250,7 @@ void ClusterState::apply_drives(std::vector<DriveInfo> new_drives) {
     if (drive.locked_tape_id) locked_tape_ids.insert(drive.locked_tape_id);
     if (TapeState* tape = drive.mount ? hold_tape(drive.mount->tape_id, drive) : nullptr) {
       tape->used_at_s = now_s;
+      tape->last_mount_kind = drive.mount->kind;
       if (drive.mount->kind == MountKind::write) tape->is_repack_target = drive.mount->is_repack;
     }
   }

@@ -32,9 +32,10 @@ struct DriveModel {
 struct TapeState : catalog::TapeInfo {
   const DriveInfo* drive = nullptr;  // The drive that holds it or has its mount.
   bool is_repack_target = false;     // Its last write mount was a repack.
-  double used_at_s = 0;              // When it last had a mount.
-  double unrecorded_write_s = 0;     // The time that its write mount has spent on data that is not recorded yet.
-  double progressed_at_s = 0;        // When its reclaim last became due or advanced, or this leader first saw it.
+  MountKind last_mount_kind = MountKind::unload;
+  double used_at_s = 0;           // When it last had a mount.
+  double unrecorded_write_s = 0;  // The time that its write mount has spent on data that is not recorded yet.
+  double progressed_at_s = 0;     // When its reclaim last became due or advanced, or this leader first saw it.
 
   int64_t get_free_bytes() const { return capacity_bytes - end_position; }
   bool has_mount() const { return drive != nullptr && drive->mount && drive->mount->tape_id == tape_id; }

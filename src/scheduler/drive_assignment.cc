@@ -258,6 +258,9 @@ double get_quantum_s(const ClusterState& state, const Demand& demand) {
 bool should_interrupt(const ClusterState& state, const Demand& demand, bool has_idle_drive) {
   const catalog::MountInfo& mount = *demand.tape->drive->mount;
   if (mount.should_stop || demand.kind != MountKind::read) return false;
+  constexpr double kMinReadBackCycles = 2;  // The check of the label and the first locate can take one.
+  if (mount.kind == MountKind::verify && demand.tape->has_read_backs)
+    return state.get_age_s(mount.created_at_s) >= kMinReadBackCycles * state.model.cycle_s;
   if (mount.kind != MountKind::write) return mount.kind == MountKind::verify;
   return state.get_age_s(mount.created_at_s) >= state.model.cycle_s &&
          (has_idle_drive || demand.priority >= state.tuning.write_interrupt_priority);

@@ -132,6 +132,17 @@ TEST_F(GracePeriodTest, WritesWaitOnlyForAShortLibraryOutage) {
   EXPECT_EQ(mounts[0].grace_period_s, 0);
 }
 
+TEST_F(GracePeriodTest, FurtherWriteMountEndsItOnlyForALongQueue) {
+  settings.tape_capacity_bytes = 1000 * kDriveSecondBytes;
+  add_drives(4);
+  for (int index = 0; index < 3; ++index) add_emptied_tape();
+  add_mount(0, MountKind::write, add_written_tape(0.1).tape_id, 1);
+  QueueSummary& queue = add_queue(catalog::QueueKind::archive, 1, "", 200);
+  EXPECT_THAT(decide_tapes(MountKind::write), IsEmpty());
+  queue.oldest_at_s -= 3600;
+  EXPECT_THAT(decide_tapes(MountKind::write), Not(IsEmpty()));
+}
+
 TEST_F(GracePeriodTest, WriteDecisionCarriesItsPreconditions) {
   add_drives(1);
   add_scratch_tapes(20);

@@ -5,6 +5,7 @@
 
 #include "scheduler/baseline_demands.h"
 #include "scheduler/read_demands.h"
+#include "scheduler/verify_selection.h"
 #include "scheduler/write_demands.h"
 
 namespace fta::scheduler {
@@ -166,8 +167,9 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
     add_baseline_demands(state, *decisions.blocked_users, demands);
   }
   add_maintenance_demands(state, plan_, demands);
-  const std::vector<MountId> interrupted_mount_ids = put_erases_before_reads(state, plan_, demands);
+  std::vector<MountId> interrupted_mount_ids = put_erases_before_reads(state, plan_, demands);
   plan_.guarantee.promote_demands(state, demands);
+  std::ranges::copy(interleave_read_backs(state, demands), std::back_inserter(interrupted_mount_ids));
   // `state` does not yet hold back the space of the repacks that start in this tick.
   for (const TapeId tape_id : decisions.repack_tape_ids) {
     std::erase_if(demands, [pool_id = state.find_tape(tape_id)->pool_id](const Demand& demand) {

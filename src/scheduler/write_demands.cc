@@ -14,7 +14,7 @@ constexpr double kMinWritePriority = 0.05;
 constexpr double kLateIngestRatio = 0.8;
 constexpr double kMinRewritePriority = 0.15;
 constexpr double kRewritesPerRead = 1.25;  // Write mounts per pool. Above 1, so that a backlog shrinks.
-// How long writes wait for a library with no usable drive, rather than overwrite a tape in its grace period.
+// How long writes wait for a running mount or for a library's drives, rather than overwrite a tape in its grace period.
 constexpr double kMaxOutageWaitS = 600;
 constexpr double kMaxOutageWaitFraction = 0.03;  // Of reclaim_deadline_s.
 
@@ -31,6 +31,10 @@ bool has_space(const TapeState& tape, int64_t file_bytes) {
   return tape.get_free_bytes() >= get_framed_bytes(file_bytes);
 }
 
+double get_overwrite_timeout_s(const ClusterState& state) {
+  return std::min(kMaxOutageWaitS, kMaxOutageWaitFraction * state.settings.reclaim_deadline_s);
+}
+
 // True if only an unload, an erase or a recent outage of its library keeps `tape` from being mounted.
 bool is_available_soon(const ClusterState& state, const TapeState& tape) {
   if (state.count_usable_drives(tape.library_id) > 0) {
@@ -38,8 +42,7 @@ bool is_available_soon(const ClusterState& state, const TapeState& tape) {
            (tape.drive->mount->kind == MountKind::unload || tape.drive->mount->kind == MountKind::erase);
   }
   const auto entry = state.last_usable_uptimes_s.find(tape.library_id);
-  const double timeout_s = std::min(kMaxOutageWaitS, kMaxOutageWaitFraction * state.settings.reclaim_deadline_s);
-  return entry != state.last_usable_uptimes_s.end() && state.uptime_s - entry->second < timeout_s;
+  return entry != state.last_usable_uptimes_s.end() && state.uptime_s - entry->second < get_overwrite_timeout_s(state);
 }
 
 // From 1 for a buffer that is under half full of unarchived data, to 13 for one that refuses writes.
@@ -84,6 +87,14 @@ std::vector<Demand> size_write_mounts(const ClusterState& state, PoolId pool_id,
         {.kind = MountKind::write, .pool_id = pool_id, .priority = kMinWritePriority, .is_only_writer = true});
   }
   return demands;
+}
+
+// True if a mount of `tape` alone writes `queue` within the overwrite timeout, while the buffer is under half full.
+bool can_write_queue_alone(const ClusterState& state, const TapeState& tape, const QueueSummary& queue) {
+  const double wait_s =
+      state.get_age_s(queue.oldest_at_s) + state.model.get_transfer_s(queue.byte_count, queue.job_count);
+  return has_space(tape, queue.byte_count) && wait_s < get_overwrite_timeout_s(state) &&
+         get_fill_factor(state.buffer) <= 1;
 }
 
 }  // namespace
@@ -143,15 +154,21 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
            (tape->is_scratch || !state.recall_queues.contains(tape->tape_id)) &&
            count_failures(state, *tape) < kMaxFailureCount;
   };
+  int64_t unreserved_bytes = space.free_bytes - space.reserved_bytes;
+  int64_t large_file_bytes = std::max<int64_t>(0, space.unreserved_large_file_bytes);
+  const auto is_reserved = [&](const TapeState& tape) {
+    return !is_repack &&
+           (tape.get_free_bytes() > unreserved_bytes || get_large_file_space(space, tape) > large_file_bytes);
+  };
   std::vector<std::pair<std::array<int64_t, 10>, const TapeState*>> ranked_tapes;
   // Each scratch tape comes from the library that has the most left, so that all libraries stay able to take writes.
   std::unordered_map<LibraryId, int> scratch_counts;
   for (const TapeState* tape : pool.tapes) scratch_counts[tape->library_id] += tape->is_scratch;
   for (const TapeState* tape : pool.tapes) {
     if (!tape->is_appendable() || (tape->drive != nullptr && !tape->is_loaded_and_idle())) continue;
-    if (!state.is_mountable(*tape)) continue;
+    if (!state.is_mountable(*tape) || is_reserved(*tape)) continue;
     // A mount on a tape with no space marks it full. A scratch tape cannot be marked, so it would be mounted for ever.
-    if (tape->is_scratch && !has_space(*tape, queue.byte_count / std::max<int64_t>(1, queue.job_count)) &&
+    if (tape->is_scratch && !has_space(*tape, queue.min_file_bytes) &&
         tape->capacity_bytes < space.max_capacity_bytes) {
       continue;
     }
@@ -172,12 +189,8 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   std::ranges::partial_sort(ranked_tapes, ranked_tapes.begin() + sorted_count);
   ranked_tapes.resize(sorted_count);
   std::vector<const TapeState*> tapes;
-  int64_t unreserved_bytes = space.free_bytes - space.reserved_bytes;
-  int64_t large_file_bytes = std::max<int64_t>(0, space.unreserved_large_file_bytes);
   for (const auto& [rank, tape] : ranked_tapes) {
-    if (!is_repack &&
-        (tape->get_free_bytes() > unreserved_bytes || get_large_file_space(space, *tape) > large_file_bytes))
-      continue;
+    if (is_reserved(*tape)) continue;
     if (tape->is_scratch && scratch_count-- <= 0) continue;
     unreserved_bytes -= tape->get_free_bytes();
     large_file_bytes -= get_large_file_space(space, *tape);
@@ -192,9 +205,17 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   const auto is_alternative_soon = [&](const TapeState* tape) {
     return is_available_soon(state, *tape) && is_alternative(tape);
   };
-  if (std::ranges::any_of(tapes, is_in_grace_period) &&
-      (std::ranges::any_of(tapes, is_alternative) || std::ranges::any_of(pool.tapes, is_alternative_soon))) {
+  const auto has_sufficient_mount = [&](const TapeState* tape) {
+    return tape->has_mount() && tape->drive->mount->kind == MountKind::write &&
+           tape->drive->mount->is_repack == is_repack && tape->is_appendable() &&
+           can_write_queue_alone(state, *tape, queue);
+  };
+  if (std::ranges::none_of(tapes, is_in_grace_period)) return tapes;
+  if (std::ranges::any_of(tapes, is_alternative) || std::ranges::any_of(pool.tapes, is_alternative_soon) ||
+      std::ranges::any_of(pool.tapes, has_sufficient_mount)) {
     std::erase_if(tapes, is_in_grace_period);
+  } else if (can_write_queue_alone(state, *tapes.front(), queue)) {
+    tapes.resize(1);
   }
   return tapes;
 }

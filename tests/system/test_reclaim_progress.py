@@ -83,6 +83,19 @@ def test_full_buffer_leaves_space_to_repack_large_files(cluster):
     check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
 
 
+@pytest.mark.settings(buffer_capacity_bytes="1MB", buffer_nodes=2, reclaim_deadline_s=10, catalog_members=1)
+def test_buffer_that_fills_while_a_library_is_down_leaves_space_to_repack(cluster):
+    cluster.run_fta("class", "define", "single", "pool-0")
+    cluster.write_file("/data/empty", b"")
+    cluster.run_fta("class", "set", "/data", "single")
+    contents = write_archived_files(cluster, "/data", [200_000] * 2)
+    set_library_up(cluster, 1, False)
+    cluster.write_file("/unarchived", bytes(50_000))
+    wait_until(lambda: max(get_gauges(cluster, "ingest_available_bytes")) < 850_000, description="the headroom")
+    assert not all(cluster.put(f"/filler/{index}", bytes(50_000)).ok for index in range(20))
+    check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
+
+
 @known_bugs.expect_failure("X81: a buffer full of unarchived files has no space to repack a file above 40% of a node")
 @pytest.mark.settings(**ONE_POOL, tapes=2, tape_capacity_bytes=1_010_000, buffer_capacity_bytes="1MB",
                       buffer_nodes=2, reclaim_deadline_s=10)
@@ -115,7 +128,6 @@ def test_full_pool_reclaims_a_tape_with_sole_copies_and_an_unreadable_label(clus
         check_reclaim(cluster, contents, ["/data/5"], 10)
 
 
-@known_bugs.expect_failure("X82: small files wait behind queued files that are too large for the free tapes")
 @pytest.mark.settings(**ONE_POOL, tapes=2, tape_capacity_bytes=400_000, reclaim_deadline_s=10)
 def test_large_file_leaves_the_last_large_tape_to_repack_and_delays_no_small_file(cluster):
     cluster.run_fta("tape", "add", "--library", "library-0", "--count", "20", "--capacity", "100kB")
@@ -124,5 +136,4 @@ def test_large_file_leaves_the_last_large_tape_to_repack_and_delays_no_small_fil
     wait_until(lambda: cluster.list_alarm_sources("no tape for new files"))
     check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
     cluster.write_file("/small", bytes(1000))
-    with known_bugs.check_promise():
-        cluster.wait_until_archived(["/small"], 10)
+    cluster.wait_until_archived(["/small"], TIMEOUT_S)

@@ -20,7 +20,8 @@ catalog::QueueSummary ModelCatalog::summarize_archive_job(size_t file_index, siz
           .key = static_cast<int64_t>(pool_index + 1),
           .job_count = 1,
           .byte_count = file.size,
-          .max_file_bytes = file.size};
+          .max_file_bytes = file.size,
+          .min_file_bytes = file.size};
 }
 
 void ModelCatalog::queue_archive_job(size_t file_index, size_t pool_index) {
