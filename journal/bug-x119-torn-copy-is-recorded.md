@@ -15,3 +15,7 @@ is recorded and left to the repairer, because it may be the last one. Cost: each
 missing, before the node is ready.
 
 **Test.** `test_torn_copy_does_not_count_as_a_replica` in `tests/system/test_buffer_disk_faults.py`.
+
+**Regression.** An independent test of the fix, run by a model, added a stray file with the replica id of another. The node
+then failed an assertion at every start. Now the file with the valid footer stays, and the other moves to `foreign/`. The test
+is `test_file_with_the_replica_id_of_another_is_isolated` in `tests/system/test_foreign_media.py`.

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "buffer/state_follower.h"
 #include "common/fault_point.h"
@@ -58,6 +59,7 @@ class Inventory {
     for (int shard_index = 0; shard_index < ReplicaStore::kShardCount; ++shard_index) {
       std::ranges::copy(FTA_TRY(local_.store.list_shard(shard_index)), std::back_inserter(replicas));
     }
+    replicas = FTA_TRY(isolate_duplicates(replicas));
     std::erase_if(replicas, [&](const auto& replica) { return local_.table.find(replica.key.replica_id).has_value(); });
     std::ranges::sort(replicas, {}, &StoredReplica::modified_at_s);  // The initial eviction order.
     std::map<ReplicaId, StoredReplica> replicas_in_doubt;
@@ -79,6 +81,24 @@ class Inventory {
   }
 
  private:
+  // Returns at most one file for each replica id, which is the table's key. Ids are never reused (R3), so the others
+  // are foreign or misnamed. The file that stays is one with a valid footer, or else one that cannot be read.
+  Result<std::vector<StoredReplica>> isolate_duplicates(const std::vector<StoredReplica>& replicas) {
+    std::vector<StoredReplica> unique_replicas;
+    std::unordered_map<ReplicaId, size_t> indexes;
+    for (StoredReplica replica : replicas) {
+      const auto [entry, is_new] = indexes.try_emplace(replica.key.replica_id, unique_replicas.size());
+      if (is_new) {
+        unique_replicas.push_back(replica);
+        continue;
+      }
+      StoredReplica& kept = unique_replicas[entry->second];
+      if (is_foreign_file(local_.store, kept.key) || local_.store.open_file(replica.key)) std::swap(kept, replica);
+      FTA_TRY(local_.store.isolate_foreign_file(replica.key));
+    }
+    return unique_replicas;
+  }
+
   void insert_replica(const StoredReplica& replica, ReplicaState state) {
     halt_if_unknown(context_, replica.key.replica_id, state);
     if (replica.has_stat_error) unreadable_ids_.insert(replica.key.replica_id);

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from harness import DEFAULT_SETTINGS, wait_until
+from test_buffer_recovery import check_contents, list_replica_files, write_files
 
 SETTINGS = {"catalog_members": 1, "tape_servers": 2, "drives": 2, "library_scan_interval_s": 1}
 pytestmark = pytest.mark.settings(**SETTINGS)
@@ -70,3 +71,19 @@ def test_foreign_replica_is_kept_under_an_alarm(cluster, other_cluster):
     kept_path.unlink()
     wait_until(lambda: not cluster.list_alarm_sources("not this cluster's replicas"))
     cluster.check_audit()
+
+
+def test_file_with_the_replica_id_of_another_is_isolated(cluster):
+    cluster.run_fta("drive", "down", "--all")
+    contents = write_files(cluster, "/file", 4, size=1000, endpoint=0)
+    cluster.kill(*cluster.get_node_names("buffer"))
+    paths = list_replica_files(cluster, "buffer-0")
+    stray_paths = [path.with_name(f"{other.name.split('-')[0]}-{path.name.split('-')[1]}")
+                   for path, other in zip(paths, reversed(paths))]
+    for path, stray_path in zip(paths, stray_paths):
+        shutil.copy(path, stray_path)
+    cluster.start("buffer-0")
+    cluster.wait_until_healthy("buffer-0")
+    check_contents(cluster, contents, endpoint=0)
+    assert list_replica_files(cluster, "buffer-0") == paths
+    wait_until(lambda: cluster.list_alarm_sources("4 files that are not this cluster's replicas") == {"buffer-0"})
