@@ -109,6 +109,12 @@ void Drive::update_position(int64_t read_bytes, int64_t written_bytes) {
   ++status_.sequence_number;
 }
 
+bool Drive::record_check_error() {
+  const std::scoped_lock lock(mutex_);
+  int64_t& previous_bytes = read_bytes_at_check_error_.try_emplace(status_.loaded_tape_id, read_bytes_).first->second;
+  return std::exchange(previous_bytes, read_bytes_) < read_bytes_;
+}
+
 catalog::DriveStatus Drive::get_status() const {
   const std::scoped_lock lock(mutex_);
   return status_;

@@ -35,6 +35,10 @@ class Drive {
   void set_faulty(bool is_faulty);
   void count_repack_bytes(int64_t file_size);
 
+  // For an I/O error in the check of the loaded tape. Returns whether any read has succeeded since that tape's previous
+  // such error in this drive, and false if it had none.
+  bool record_check_error();
+
   // The sequence number changes exactly when another field does.
   catalog::DriveStatus get_status() const;
   void add_counters(std::map<std::string, double>& counters) const;
@@ -58,6 +62,7 @@ class Drive {
   std::map<catalog::DriveActivity, double> activity_durations_s_;
   int64_t mount_count_ = 0;
   int64_t read_bytes_ = 0;
+  std::map<TapeId, int64_t> read_bytes_at_check_error_;
   int64_t written_bytes_ = 0;
   int64_t repack_written_bytes_ = 0;  // Without framing.
 };

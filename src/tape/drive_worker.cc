@@ -23,9 +23,22 @@ bool has_failed_in_other_drive(const catalog::MountOrder& order) {
   return std::ranges::count(order.failed_drive_ids, order.drive_id) < std::ssize(order.failed_drive_ids);
 }
 
+// After an I/O error in the tape's check: true if the drive can read the tape's first or last byte, or has read other
+// data between two of the tape's consecutive failures. In an outage of the whole library, it can do neither.
+bool test_drive_reads(const Mount& mount) {
+  if (mount.drive.record_check_error() && std::ranges::count(mount.order.failed_drive_ids, mount.order.drive_id) > 0) {
+    return true;
+  }
+  return std::ranges::any_of(std::array{int64_t{0}, mount.mounted.tape.end_position - 1}, [&](int64_t position) {
+    std::array<char, 1> buffer{};
+    return mount.drive.locate(position) && mount.drive.read(buffer);
+  });
+}
+
 // True if the tape's previous mount failed too, and in another drive if the library has one. An I/O error is often
-// transient, and needs two such mounts.
+// transient, and needs two such mounts. Before it costs recorded copies, the drive must also show that it can read.
 bool is_failure_confirmed(const Mount& mount, const TapeFinding& finding) {
+  if (finding.is_io_error && mount.mounted.tape.live_file_count > 0 && !test_drive_reads(mount)) return false;
   if (mount.order.failed_drive_ids.size() < (finding.is_io_error ? 2 : 1)) return false;
   int drive_count = 0;
   for (const NodeConfig& node : mount.context.config.nodes) {

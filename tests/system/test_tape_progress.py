@@ -71,6 +71,34 @@ def test_unreadable_label_counts_against_the_tape_and_not_the_drives(cluster):
     assert count_log_lines(cluster, "is out of service") == 0
 
 
+def test_read_outage_of_the_library_costs_no_copy(cluster):
+    tape = write_evicted_file(cluster, "/file")
+    unload_drives(cluster)
+    with cluster.arm_fault_point("drive.read_error", "error", "tape"):
+        cluster.run_fta("drive", "up", "--all")
+        cluster.stage(["/file"])
+        wait_until(lambda: count_log_lines(cluster, f"mount of tape {tape} in drive") >= 4, description="failed mounts")
+        assert cluster.get_locality("/file") == "TAPE"
+    assert cluster.recall(["/file"]) == {"/file": CONTENT}
+    assert list_tapes(cluster, "/file") == [tape]
+
+
+@pytest.mark.settings(tape_servers=1, drives=1)
+def test_unreadable_tape_counts_as_lost_while_its_drive_reads_another(cluster):
+    def is_copy_lost():
+        cluster.stage(["/file"])
+        cluster.evict(["/other"])
+        cluster.recall(["/other"])
+        return cluster.get_locality("/file") != "TAPE"
+
+    tape = write_evicted_file(cluster, "/file")
+    cluster.run_fta("tape", "disable", tape)
+    write_evicted_file(cluster, "/other")
+    cluster.run_fta("tape", "enable", tape)
+    with cluster.arm_fault_point(f"drive.read_error.{tape}", "error", "tape"):
+        wait_until(is_copy_lost)
+
+
 def test_recall_fails_if_no_second_drive_can_confirm_a_damaged_label(cluster):
     tape = write_evicted_file(cluster, "/file")
     unload_drives(cluster)
