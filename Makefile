@@ -22,7 +22,8 @@ demo: build
 package: build
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-test: lint unit-test system-test
+# The release build has warnings of its own, because it optimizes more.
+test: lint build unit-test system-test
 
 test-build: test-packages
 	cmake --preset $(PRESET) --log-level=WARNING

@@ -119,8 +119,7 @@ Status show_usage(const Session& session, const std::string& path, int max_depth
   std::vector<UsageRow> rows;
   rows.reserve(totals.size());
   for (const auto& [directory, usage] : totals) rows.push_back({usage.size, usage.file_count, directory});
-  FTA_TRY(session.print_rows<UsageRow>(rows));
-  return report_omissions(omissions);
+  return session.print_rows<UsageRow>(std::move(rows)).and_then([&] { return report_omissions(omissions); });
 }
 
 Status move_entry(const Session& session, const std::string& source, const std::string& typed_destination,
