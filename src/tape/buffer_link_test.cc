@@ -24,7 +24,9 @@ TEST(BufferLinkTest, IsolatedServerIsSuspendedUntilANodeAnswers) {
 }
 
 TEST(BufferLinkTest, OneUnreachableNodeCostsATenthOfTheTime) {
-  BufferLink link(Settings{});
+  Settings settings;
+  settings.mount_s = 1;  // The loop then covers a whole number of periods.
+  BufferLink link(settings);
   int suspended_count = 0;
   for (int now_s = 0; now_s < 1000; ++now_s)
     suspended_count += link.update_state({3, 1, true}, now_s) == State::suspended;
