@@ -123,7 +123,7 @@ void add_stage_commands(CLI::App& app, CommandSet& commands) {
                              catalog::kOwnRequestsTarget, catalog::ListStageRequests{}));
                        });
   for (CLI::App* command : {&stage, &release})
-    command->add_flag("-r,--recursive")->description("No effect: directories are always expanded");
+    command->add_flag("-r,--recursive")->description("No effect: directory arguments are always expanded");
 }
 
 }  // namespace

@@ -90,8 +90,8 @@ void add_media_commands(CLI::App& app, CommandSet& commands) {
   add_migration_commands(*app.get_subcommand("class"), commands);
 
   CLI::App& tape = *app.get_subcommand("tape");
-  add_change(commands, tape, "retire", "Empty and erase tapes, and never use them again", catalog::RetireTapes{},
-             "tape", "retiring");
+  add_change(commands, tape, "retire", "Empty tapes, erase the enabled ones, and never use them again",
+             catalog::RetireTapes{}, "tape", "retiring");
   add_change(commands, tape, "remove", "Remove empty tapes permanently", catalog::RemoveTapes{}, "tape", "removed");
 
   add_pool_commands(CommandSet::add_group(app, "pool", "List, create and remove tape pools"), commands);

@@ -80,9 +80,10 @@ void add_cluster_commands(CLI::App& app, Status& outcome) {
     return command;
   };
 
-  add_up_options(*add_command("up", "Start the nodes that are down, and wait until a write would succeed",
-                              [](Arguments& options) { return print_status(start_cluster(options), options.is_json); }),
-                 *arguments);
+  add_up_options(
+      *add_command("up", "Start the nodes that are down. A local cluster, or --wait, waits until a write would succeed",
+                   [](Arguments& options) { return print_status(start_cluster(options), options.is_json); }),
+      *arguments);
   add_directory_option(add_command("down", "Stop all nodes, and keep their data",
                                    [](Arguments& options) { return stop_cluster(options.directory); }));
   add_directory_option(add_command("status", "List the nodes", [](Arguments& options) {
