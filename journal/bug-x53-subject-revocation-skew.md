@@ -8,16 +8,22 @@ working.
 **Cause.** The issuing machine's `iat` was compared with the catalog's time of the revocation.
 
 **Fix.** A revocation has a version, and `fta token create` records the subject's current one in the token, so no clock is
-involved. A margin alone was rejected: it also refuses later tokens, and any margin can be exceeded. Tokens without the claim
-are covered up to 60 s beyond the later of the catalog's and the gateway's clocks. Treating those as always earlier was
-rejected, because a new machine's first admin token could then never work. `token create` costs one catalog call, or 5 s
-without a catalog; `revoke --subject` no longer sleeps for a second.
+involved. A margin alone was rejected: it also refuses later tokens, and any margin can be exceeded. `token create` costs one catalog
+call, or 5 s without a catalog; `revoke --subject` no longer sleeps for a second.
 
-**Test.** `test_subject_revocation_does_not_depend_on_the_issuing_clock` and
-`test_token_without_a_revocation_version_is_revoked_if_the_catalog_is_behind` in `test_revocation_timing.py`.
+A first version judged tokens without the claim by `iat`. An independent test of it, run by a model, created one during a catalog
+outage with a clock that was an hour ahead, and it outlasted the revocation. A revocation now covers all such tokens of the
+cluster's issuer. So that a stopped cluster can still issue tokens to a subject that was once revoked, nodes store the newest
+version on their machine. It can only be too low, which refuses a later token and never spares an earlier one. `up` asks the
+catalog for a machine's first admin token, which costs 1 s if there is no catalog yet. Revocations of earlier releases keep
+their meaning.
 
-**Still open.** An independent test of the fix, run by a model, created a token during a catalog outage, on a
-machine whose clock was an hour ahead. It has no version, and outlasts the revocation. Version 0 for such a token would end
-that, but would also invalidate every such token of a subject that was ever revoked, including the admin token after a key
-rotation on a stopped cluster. `--block` and revocation by id cover it. The expected failure is
-`test_token_that_was_created_without_the_catalog_is_revoked`.
+An outside token has only `iat`. It is covered up to 60 s beyond the latest of the clocks of the catalog, the gateway and the
+issuer's key server.
+
+**Test.** `test_revocation_timing.py`, from `test_subject_revocation_does_not_depend_on_the_issuing_clock` on.
+
+**Still open.** An outside issuer that is ahead of all three clocks. Its token from just before the revocation, with a clock one
+hour ahead, has the same claims as one that a correct clock issues an hour later, and can first be presented then. No verifier
+can refuse one and accept the other. Refusing a future `iat` would only postpone the token's use. `--block` refuses both. The
+expected failure is `test_outside_token_from_a_clock_that_the_key_server_does_not_show_is_revoked`.

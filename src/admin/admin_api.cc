@@ -100,15 +100,17 @@ Result<json::value> change_names(catalog::Catalog& catalog, Operation operation)
 }
 
 template <class Operation>
-Result<json::value> call_operation(catalog::Catalog& catalog, const Operation& operation,
+Result<json::value> call_operation(const node::NodeContext& context, const Operation& operation,
                                    const auth::Principal& principal) {
+  catalog::Catalog& catalog = context.get_catalog();
   if constexpr (NameListChange<Operation>) {
     return change_names(catalog, operation);
   } else if constexpr (std::same_as<Operation, catalog::RevokeTokens> ||
                        std::same_as<Operation, catalog::RemoveRevocation>) {
+    const double issuer_time_s = context.tokens.estimate_issuer_time_s(operation.name);
     json::value request = to_json(operation);
     request.get_object()["caller"] = to_json(catalog::RevocationCaller{
-        principal.subject, principal.token_id, principal.issued_at_s, principal.revocation_version, get_unix_time_s()});
+        principal.subject, principal.token_id, principal.issued_at_s, principal.revocation_version, issuer_time_s});
     return catalog.call_function(Operation::kFunction, Operation::kLane, json::serialize(request));
   } else if constexpr (std::same_as<Operation, catalog::RepairNames>) {
     return to_json(FTA_TRY(catalog.call(operation, kRepairNamesTimeoutS)));
@@ -125,7 +127,7 @@ void add_operator_routes(const node::NodeContext& context, Effect effect) {
       if constexpr (std::same_as<Operation, catalog::RevokeTokens>) {
         FTA_TRY(context.tokens.check_subject_issuer(operation.name));
       }
-      const json::value response = FTA_TRY(call_operation(context.get_catalog(), operation, principal));
+      const json::value response = FTA_TRY(call_operation(context, operation, principal));
       if (effect == Effect::change) {
         spdlog::info("operator call: user={:?} function={} request={}", principal.subject, Operation::kFunction,
                      format_json(operation));

@@ -23,6 +23,7 @@ constexpr size_t kMaxKeySetBytes = 1 << 20;
 
 struct JsonWebKeySet {
   std::optional<std::vector<JsonWebKey>> keys;
+  std::optional<double> server_time_s;  // From the response head.
   FTA_FIELDS(JsonWebKeySet, keys)
 };
 
@@ -42,7 +43,10 @@ Result<JsonWebKeySet> read_key_set(const IssuerConfig& config, const std::stop_t
     return make_error(ErrorCode::timeout, "{} sent no complete answer within {} s", config.jwks,
                       kDownloadTotalTimeoutS);
   }
-  return http::parse_json_response<JsonWebKeySet>(FTA_TRY(response));
+  if (!response) return tl::unexpected(response.error());
+  auto key_set = FTA_TRY(http::parse_json_response<JsonWebKeySet>(*response));
+  key_set.server_time_s = http::parse_http_date(response->headers.get("Date"));
+  return key_set;
 }
 
 // Accepts what editors and people add to JSON: a byte order mark, comments and trailing commas.
@@ -81,8 +85,9 @@ Result<std::vector<IssuerConfig>> load_issuer_configs(const std::string& path) {
   });
 }
 
-Result<Issuer::Keys> Issuer::load_keys(const std::stop_token& stop) const {
+Result<Issuer::Keys> Issuer::load_keys(const std::stop_token& stop) {
   const JsonWebKeySet key_set = FTA_TRY(read_key_set(config_, stop));
+  if (key_set.server_time_s) server_clock_offset_s_ = *key_set.server_time_s - get_monotonic_s();
   // An empty array withdraws every key. A document without the array, such as an error object, is not a key set.
   if (!key_set.keys) return make_error(ErrorCode::invalid_argument, "{} has no member `keys`", config_.jwks);
   Keys keys;
@@ -146,6 +151,12 @@ Result<PublicKey> Issuer::find_key(const std::string& key_id) {
   if (found != keys_.end() && (is_current || now_s < keys_expiry_s_)) return found->second;
   if (!is_current) return make_error(ErrorCode::unavailable, "the keys of issuer {} cannot be loaded", config_.issuer);
   return make_error(ErrorCode::unauthenticated, "issuer {} has no key with the token's kid", config_.issuer);
+}
+
+double Issuer::estimate_server_time_s() {
+  std::unique_lock lock(mutex_);
+  wait_for_reload(lock, std::numeric_limits<double>::lowest(), kDownloadTimeoutS);
+  return get_monotonic_s() + server_clock_offset_s_;
 }
 
 std::optional<std::string> Issuer::get_alarm() const {

@@ -1,6 +1,7 @@
 // An outside token issuer and its rotating keys. Internal to this module.
 #pragma once
 
+#include <atomic>
 #include <cmath>
 #include <condition_variable>
 #include <map>
@@ -37,16 +38,21 @@ class Issuer {
   // unknown `key_id`. The previous keys stay in use while reloading is slow or fails, for key_lifetime_s.
   Result<PublicKey> find_key(const std::string& key_id);
 
+  // Returns the Unix time of the key server, from the Date of its last answer, or -infinity if there was none. Waits
+  // up to 3 s for the first load.
+  double estimate_server_time_s();
+
   // Describes the failure of the last reload.
   std::optional<std::string> get_alarm() const;
 
  private:
   using Keys = std::map<std::string, PublicKey>;
-  Result<Keys> load_keys(const std::stop_token& stop) const;
+  Result<Keys> load_keys(const std::stop_token& stop);
   void run_reloads(const std::stop_token& stop);
   void wait_for_reload(std::unique_lock<std::mutex>& lock, double min_start_s, double timeout_s);
 
   const IssuerConfig config_;
+  std::atomic<double> server_clock_offset_s_ = -HUGE_VAL;  // Relative to get_monotonic_s().
   mutable std::mutex mutex_;
   std::condition_variable_any state_changed_;
   Keys keys_;

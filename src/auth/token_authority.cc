@@ -196,6 +196,13 @@ class JwtAuthority final : public TokenAuthority {
                       subject, fmt::join(prefixes, ", "));
   }
 
+  double estimate_issuer_time_s(std::string_view subject) const override {
+    const auto issuer = issuers_.find(std::string(subject.substr(0, subject.find('#'))));
+    if (!is_outside_subject(subject) || issuer == issuers_.end()) return get_unix_time_s();
+    const double server_time_s = issuer->second.estimate_server_time_s();
+    return std::max(server_time_s, get_unix_time_s());
+  }
+
   void set_revocations(const std::vector<Revocation>& revocations) override {
     const std::unique_lock lock(mutex_);
     revoked_token_ids_.clear();
@@ -247,10 +254,10 @@ class JwtAuthority final : public TokenAuthority {
     // A user can have had the subject of a node that was added later.
     if (principal.is_node) return false;
     const Revocation& revocation = found->second;
-    return revocation.is_blocked ||
-           (principal.revocation_version
-                ? *principal.revocation_version < revocation.version
-                : static_cast<double>(principal.issued_at_s) <= revocation.revoked_at_s + revocation.clock_skew_s);
+    if (revocation.is_blocked) return true;
+    if (principal.revocation_version) return *principal.revocation_version < revocation.version;
+    if (!is_outside_subject(principal.subject) && revocation.version != kUnversionedRevocation) return true;
+    return static_cast<double>(principal.issued_at_s) <= revocation.revoked_at_s + revocation.clock_skew_s;
   }
 
   Result<VerifiedToken> verify_with_cache(const std::string& token) const {

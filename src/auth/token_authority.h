@@ -18,8 +18,8 @@ struct TokenClaims {
   std::string subject;
   std::string scopes;                        // Separated by spaces, e.g. "storage.read:/ fta.admin".
   std::optional<double> lifetime_s = 3'600;  // Empty for a token whose validity depends on no clock.
-  // Revocation::version of the subject's revocation, or 0 if it has none. It proves without a clock that the token is
-  // newer than that revocation, and older than any other. Empty if it is unknown.
+  // The token is newer than each revocation up to this Revocation::version, and counts as older than any other. Empty
+  // if no version is known.
   std::optional<int64_t> revocation_version;
 };
 
@@ -54,6 +54,8 @@ class TokenAuthority {
 
   // Fails with `invalid_argument` if `subject` is ISSUER#SUB, and no outside issuer has that name.
   virtual Status check_subject_issuer(std::string_view subject) const = 0;
+  // Returns the later of this machine's time and that of the key server of the issuer of `subject`.
+  virtual double estimate_issuer_time_s(std::string_view subject) const = 0;
   // Replaces all earlier revocations.
   virtual void set_revocations(const std::vector<Revocation>& revocations) = 0;
   // Reads the signing keys again if their file has changed. After a failure the previous keys stay in use.

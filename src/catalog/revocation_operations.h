@@ -13,8 +13,8 @@ struct RevocationCaller {
   std::string token_id;
   int64_t issued_at_s = 0;
   std::optional<int64_t> revocation_version;
-  double gateway_time_s = 0;  // Extends Revocation::clock_skew_s if the catalog's clock is behind.
-  FTA_FIELDS(RevocationCaller, subject, token_id, issued_at_s, revocation_version, gateway_time_s)
+  double issuer_time_s = 0;  // Extends Revocation::clock_skew_s if the catalog's clock is behind.
+  FTA_FIELDS(RevocationCaller, subject, token_id, issued_at_s, revocation_version, issuer_time_s)
 };
 
 // A repeat for a subject also covers the tokens issued in between. It does not lift a block.

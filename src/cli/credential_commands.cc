@@ -32,7 +32,7 @@ void add_create_command(CLI::App& token, CommandSet& commands) {
       token, "create", "Print a token from the cluster's own issuer; needs --dir", [&]() -> Status {
         const ClusterConfig config = FTA_TRY(mark_as_local(launcher::read_cluster_config(commands.get_directory())));
         claims.scopes = boost::join(scopes, " ");
-        claims.revocation_version = launcher::fetch_revocation_version(config, claims.subject);
+        claims.revocation_version = launcher::find_revocation_version(commands.get_directory(), config, claims.subject);
         fmt::print("{}\n", FTA_TRY(FTA_TRY(mark_as_local(auth::TokenAuthority::load(config)))->create_token(claims)));
         return {};
       });

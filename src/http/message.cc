@@ -14,6 +14,8 @@
 namespace fta::http {
 namespace {
 
+constexpr const char* kHttpDateFormat = "%a, %d %b %Y %H:%M:%S GMT";
+
 namespace urls = boost::urls;
 
 constexpr std::string_view kProblemTypePrefix = "urn:fta:problem:";
@@ -196,7 +198,13 @@ std::string format_http_date(double unix_time_s) {
   std::tm fields{};
   gmtime_r(&time, &fields);
   std::array<char, 64> text{};
-  return {text.data(), std::strftime(text.data(), text.size(), "%a, %d %b %Y %H:%M:%S GMT", &fields)};
+  return {text.data(), std::strftime(text.data(), text.size(), kHttpDateFormat, &fields)};
+}
+
+std::optional<double> parse_http_date(std::string_view text) {
+  std::tm fields{};
+  if (strptime(std::string(text).c_str(), kHttpDateFormat, &fields) == nullptr) return std::nullopt;
+  return timegm(&fields);
 }
 
 int get_http_status(ErrorCode code) {

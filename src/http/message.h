@@ -88,6 +88,7 @@ std::string format_etag(FileId file_id);
 
 // Formats an IMF-fixdate, as in Last-Modified.
 std::string format_http_date(double unix_time_s);
+std::optional<double> parse_http_date(std::string_view text);  // Accepts only that format.
 
 int get_http_status(ErrorCode code);
 

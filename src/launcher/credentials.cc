@@ -1,6 +1,7 @@
 #include "launcher/credentials.h"
 
 #include "auth/signing_keys.h"
+#include "auth/stored_revocation_version.h"
 #include "catalog/catalog.h"
 #include "catalog/revocation_operations.h"
 #include "catalog_member/member_certificates.h"
@@ -30,6 +31,14 @@ Result<Keys::iterator> find_key(Keys& keys, const std::string& key_id) {
   return make_error(ErrorCode::not_found, "this machine has no signing key {:?}; see `fta key ls`", key_id);
 }
 
+Result<int64_t> fetch_revocation_version(const ClusterConfig& config, const std::string& subject, double timeout_s) {
+  const auto revocations = FTA_TRY(catalog::Catalog(config).call(catalog::ListRevocations{}, timeout_s));
+  for (const auth::Revocation& revocation : revocations) {
+    if (revocation.kind == auth::RevocationKind::subject && revocation.name == subject) return revocation.version;
+  }
+  return 0;
+}
+
 }  // namespace
 
 Status copy_member_certificates(Host& host) {
@@ -57,21 +66,28 @@ Status reload_certificates(const fs::path& directory) {
   return copy_member_certificates(host).map(wait_for_reload);
 }
 
-std::optional<int64_t> fetch_revocation_version(const ClusterConfig& config, const std::string& subject) {
-  constexpr double kTimeoutS = 5;
-  const auto revocations = catalog::Catalog(config).call(catalog::ListRevocations{}, kTimeoutS);
-  if (!revocations) return std::nullopt;
-  for (const auth::Revocation& revocation : *revocations) {
-    if (revocation.kind == auth::RevocationKind::subject && revocation.name == subject) return revocation.version;
-  }
-  return 0;
+std::optional<int64_t> find_revocation_version(const fs::path& directory, const ClusterConfig& config,
+                                               const std::string& subject) {
+  if (const auto version = fetch_revocation_version(config, subject, /*timeout_s=*/5)) return *version;
+  fmt::print(stderr,
+             "fta: the catalog does not answer. The new token is refused if {:?} has a revocation that no node of "
+             "this machine has loaded\n",
+             subject);
+  return auth::read_revocation_version(directory);
+}
+
+Status update_new_admin_token(Host& host) {
+  // The timeout is short because the first machines of a new cluster have no catalog yet.
+  const int64_t version = fetch_revocation_version(host.get_config(), kAdminSubject, /*timeout_s=*/1).value_or(0);
+  if (version > 0) host.get_status().admin_token = FTA_TRY(get_admin_token(host.get_config(), "", version));
+  return {};
 }
 
 Status renew_admin_token(const fs::path& directory) {
   const File lock = FTA_TRY(Host::lock(directory));
   Host host = FTA_TRY(Host::open(directory));
-  host.get_status().admin_token =
-      FTA_TRY(get_admin_token(host.get_config(), "", fetch_revocation_version(host.get_config(), kAdminSubject)));
+  host.get_status().admin_token = FTA_TRY(
+      get_admin_token(host.get_config(), "", find_revocation_version(directory, host.get_config(), kAdminSubject)));
   return host.save_status();
 }
 

@@ -10,8 +10,14 @@ Status copy_member_certificates(Host& host);
 // The same for a caller that does not hold the directory's lock.
 Status reload_certificates(const std::filesystem::path& directory);
 
-// Returns TokenClaims::revocation_version for a new token of `subject`, or nothing if the catalog does not answer.
-std::optional<int64_t> fetch_revocation_version(const ClusterConfig& config, const std::string& subject);
+// Returns TokenClaims::revocation_version for a new token of `subject`. If the catalog does not answer, it prints a
+// warning and uses the version that the nodes in `directory` have stored.
+std::optional<int64_t> find_revocation_version(const std::filesystem::path& directory, const ClusterConfig& config,
+                                               const std::string& subject);
+
+// Replaces an admin token that Host::create has just issued, if the catalog reports an earlier revocation of its
+// subject. Does not save the status.
+Status update_new_admin_token(Host& host);
 
 // Replaces the token in cluster.json with one from the active key.
 Status renew_admin_token(const std::filesystem::path& directory);

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <csignal>
 
+#include "auth/stored_revocation_version.h"
 #include "auth/token_authority.h"
 #include "common/clock.h"
 #include "common/json.h"
@@ -65,7 +66,8 @@ void Host::rebase_paths() {
 Result<Host> Host::create(const std::filesystem::path& directory, const ClusterConfig& config,
                           const std::vector<std::string>& node_names) {
   const auto previous = read_cluster_status(directory);
-  ClusterStatus status{.admin_token = FTA_TRY(get_admin_token(config, previous ? previous->admin_token : "")),
+  ClusterStatus status{.admin_token = FTA_TRY(get_admin_token(config, previous ? previous->admin_token : "",
+                                                              auth::read_revocation_version(directory))),
                        .tls_ca_file = config.settings.tls_ca_file};
   std::vector<std::string> local_library_names;
   for (const NodeConfig& node : config.nodes) {

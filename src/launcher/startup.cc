@@ -366,6 +366,9 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
     return tl::unexpected(status.error());
   }
   host.get_status() = FTA_TRY(get_cluster_status(plan.directory));
+  if (!previous || previous->get_status().admin_token != host.get_status().admin_token) {
+    FTA_TRY(update_new_admin_token(host));
+  }
   FTA_TRY(host.save_status());
   if (was_running) FTA_TRY(copy_member_certificates(*previous));
   if (!deferred_changes.empty()) {

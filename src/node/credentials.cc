@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "auth/stored_revocation_version.h"
 #include "catalog/revocation_operations.h"
 #include "common/clock.h"
 #include "node/addressing.h"
@@ -38,10 +39,20 @@ Status Credentials::refresh_revocations(catalog::Membership& membership, double 
   const int64_t version = membership.get_revocations_version();
   if (version < 0) return make_error(ErrorCode::unavailable, "no heartbeat has been answered yet");
   const catalog::UserScope cluster_scope("");
-  tokens_.set_revocations(FTA_TRY(membership.get_catalog().call(
-      catalog::ListRevocations{}, called_at_s + settings_.catalog_wait_s - started_at_s)));
+  const auto revocations = FTA_TRY(
+      membership.get_catalog().call(catalog::ListRevocations{}, called_at_s + settings_.catalog_wait_s - started_at_s));
+  tokens_.set_revocations(revocations);
+  if (!revocations.empty()) max_listed_version_ = std::ranges::max(revocations, {}, &auth::Revocation::version).version;
   revocations_version_ = version;
   load_started_at_s_ = started_at_s;
+  return {};
+}
+
+Status Credentials::store_revocation_version(const std::filesystem::path& cluster_directory) {
+  const int64_t version = max_listed_version_;
+  if (version == stored_version_) return {};
+  FTA_TRY(auth::store_revocation_version(cluster_directory, node_name_, version));
+  stored_version_ = version;
   return {};
 }
 

@@ -20,6 +20,8 @@ class Credentials {
   // Returns once the list has every revocation that is older than `max_age_s` or that a heartbeat has announced, or
   // fails after catalog_wait_s. Also takes the catalog's clock from the last heartbeat. Thread-safe.
   Status refresh_revocations(catalog::Membership& membership, double max_age_s = HUGE_VAL);
+  // See auth/stored_revocation_version.h. For one thread.
+  Status store_revocation_version(const std::filesystem::path& cluster_directory);
 
  private:
   const std::string node_name_;
@@ -29,6 +31,8 @@ class Credentials {
   std::string active_key_id_;
   std::timed_mutex load_mutex_;
   std::atomic<int64_t> revocations_version_ = 0;
+  std::atomic<int64_t> max_listed_version_ = 0;
+  int64_t stored_version_ = 0;
   std::atomic<double> load_started_at_s_ = -HUGE_VAL;  // Of the last successful load.
 };
 

@@ -93,8 +93,11 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
   };
   FTA_TRY(catalog::retry_while_unavailable(refresh_revocations));
   const Settings& settings = node->config_.settings;
+  const auto store_version = [&self = *node, cluster_directory = log_directory.parent_path()] {
+    return self.credentials_->store_revocation_version(cluster_directory);
+  };
   node->revocation_follower_ = run_periodically(settings.heartbeat_interval_s, [=](const std::stop_token&) {
-    const Status status = refresh_revocations();
+    const Status status = refresh_revocations().and_then(store_version);
     if (!status) spdlog::warn("loading the revocations will be repeated: {}", status.error().message);
   });
   const int64_t anonymous_bytes = settings.access_log_max_bytes / kAnonymousLogDivisor;

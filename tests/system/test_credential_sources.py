@@ -34,6 +34,9 @@ def create_outside_token(key, **overrides):
 class KeySetHandler(http.server.BaseHTTPRequestHandler):
     """Sends white space while server.is_fast is clear, and then server.keys."""
 
+    def date_time_string(self):
+        return super().date_time_string(time.time() + self.server.clock_offset_s)
+
     def do_GET(self):
         self.send_response(200)
         self.end_headers()
@@ -48,6 +51,7 @@ def key_server(tmp_path):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), KeySetHandler) as server:
         server.pem_path = tmp_path / "key-server.pem"
         server.pem_path.write_text("".join(create_self_signed_certificate("issuer", 1, 365)))
+        server.clock_offset_s, server.private_key = 0, ec.generate_private_key(ec.SECP256R1())
         server.is_fast, server.is_delaying = threading.Event(), threading.Event()
         server.is_fast.set()
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -59,15 +63,20 @@ def key_server(tmp_path):
         server.shutdown()
 
 
-def test_known_key_works_while_its_server_is_slow(make_cluster, key_server, tmp_path):
-    key = ec.generate_private_key(ec.SECP256R1())
-    point = key.public_key().public_numbers()
+@pytest.fixture
+def issuer_cluster(make_cluster, key_server, tmp_path):
+    """A cluster that accepts the tokens of key_server.private_key."""
+    point = key_server.private_key.public_key().public_numbers()
     key_server.keys = [{"kid": "a", "kty": "EC", "crv": "P-256"} |
                        {name: encode_base64url(getattr(point, name).to_bytes(32, "big")) for name in "xy"}]
     (tmp_path / "issuers.json").write_text(json.dumps([
         {"issuer": ISSUER, "audiences": ["fta"], "jwks": f"https://127.0.0.1:{key_server.server_port}/",
          "ca_file": str(key_server.pem_path), "key_refresh_s": 1}]))
-    cluster = make_cluster().up(**SETTINGS, token_issuers_file=tmp_path / "issuers.json")
+    return make_cluster().up(**SETTINGS, token_issuers_file=tmp_path / "issuers.json")
+
+
+def test_known_key_works_while_its_server_is_slow(issuer_cluster, key_server):
+    cluster, key = issuer_cluster, key_server.private_key
 
     def get_status():
         return cluster.get("/metrics", token=create_outside_token(key), timeout=15).status_code

@@ -16,14 +16,16 @@ import requests
 from cryptography.hazmat.primitives import serialization
 
 import known_bugs
+import test_credential_sources
 from harness import BIN_DIRECTORY, check_problem, wait_until
-from test_credential_sources import create_outside_token
+from test_credential_sources import ISSUER, create_outside_token
 from test_credentials import get_statuses, wait_for_status
 
 sys.path.append(str(pathlib.Path(__file__).parents[1] / "checker"))
 import fake_clocks  # noqa: E402
 
 pytestmark = pytest.mark.settings(catalog_members=1)
+key_server, issuer_cluster = test_credential_sources.key_server, test_credential_sources.issuer_cluster
 
 
 @pytest.fixture
@@ -134,7 +136,6 @@ def test_subject_revocation_does_not_depend_on_the_issuing_clock(shared_cluster,
         earlier_token = later_token
 
 
-@known_bugs.expect_failure("X53: a token from a fast clock and a catalog outage outlasts its subject's revocation")
 def test_token_that_was_created_without_the_catalog_is_revoked(cluster, make_clock_environment):
     cluster.kill("catalog-0")
     token = cluster.run_fta("token", "create", "--subject=alice", "--scope=storage.read:/",
@@ -143,8 +144,28 @@ def test_token_that_was_created_without_the_catalog_is_revoked(cluster, make_clo
     control_token = cluster.create_token("alice", "storage.read:/")
     cluster.run_fta("token", "revoke", "--subject", "alice")
     wait_for_status(cluster, control_token, 401)
-    with known_bugs.check_promise():
-        assert get_statuses(cluster, token) == {401}
+    assert get_statuses(cluster, token) == {401}
+
+
+def test_token_from_a_stopped_cluster_is_newer_than_its_revocations(cluster, make_clock_environment):
+    cluster.run_fta("token", "revoke", "--subject", "alice")
+    wait_until((cluster.directory / "revocations/buffer-0").exists)
+    cluster.down()
+    (cluster.directory / "revocations/buffer-1").write_text("9999999999 1999999999\n")  # Damaged.
+    token = cluster.run_fta("token", "create", "--subject=alice", "--scope=storage.read:/",
+                            env=make_clock_environment("-1h")).stdout.strip()
+    cluster.up()
+    assert get_statuses(cluster, token) == {200}
+    cluster.run_fta("token", "revoke", "--subject", "alice")
+    wait_for_status(cluster, token, 401)
+
+
+def test_first_admin_token_of_a_machine_is_newer_than_the_revocations(cluster):
+    cluster.run_fta("token", "revoke", "--subject", "admin")
+    cluster.down()
+    shutil.rmtree(cluster.directory / "revocations", ignore_errors=True)
+    (cluster.directory / "cluster.json").write_text(json.dumps(cluster.description | {"admin_token": ""}))
+    assert get_statuses(cluster.up(), cluster.admin_token) == {200}
 
 
 @pytest.mark.parametrize("subject, expected_status", [("node:detector", 0), ("node:buffer-0", 1)])
@@ -185,18 +206,45 @@ def create_token_without_version(cluster, clock_offset_s):
     return create_outside_token(key, iss=issuer, aud=issuer, exp=None, iat=time.time() + clock_offset_s)
 
 
-def test_revocation_covers_an_issuer_clock_that_is_under_a_minute_ahead(shared_cluster):
-    covered_token = create_token_without_version(shared_cluster, 59)
+def test_token_of_an_earlier_release_is_revoked_whatever_its_clock(shared_cluster):
+    tokens = [create_token_without_version(shared_cluster, offset_s) for offset_s in (0, 3600)]
     shared_cluster.run_fta("token", "revoke", "--subject", "alice")
-    later_token = create_token_without_version(shared_cluster, 62)
-    wait_for_status(shared_cluster, covered_token, 401)
-    assert get_statuses(shared_cluster, later_token) == {200}
+    for token in tokens:
+        wait_for_status(shared_cluster, token, 401)
+    # A revocation by that release still spares its later tokens.
+    shared_cluster.query_catalog("UPDATE revocations SET version = 1 WHERE name = 'alice';"
+                                 "SELECT advance_revocations_version()")
+    wait_for_status(shared_cluster, tokens[1], 200)
+    assert get_statuses(shared_cluster, tokens[0]) == {401}
 
 
-def test_token_without_a_revocation_version_is_revoked_if_the_catalog_is_behind(cluster, make_clock_environment):
-    token = create_token_without_version(cluster, 3600)
-    assert cluster.get("/metrics", token=token).ok
-    with run_gateway(cluster, make_clock_environment("+1h")):
-        assert cluster.request("POST", "/api/admin/revoke_tokens", endpoint=0,
-                               json={"kind": "subject", "name": "alice", "is_blocked": False}).ok
-        wait_for_status(cluster, token, 401)
+def revoke_outside_subject(cluster, key_server, clock_offsets_s):
+    """Returns the statuses, after the revocation, of earlier tokens whose `iat` is ahead by `clock_offsets_s`."""
+    def create_token(offset_s):
+        return create_outside_token(key_server.private_key, iat=time.time() + offset_s)
+    control_token, *tokens = map(create_token, [0, *clock_offsets_s])
+    wait_for_status(cluster, control_token, 200)
+    assert cluster.request("POST", "/api/admin/revoke_tokens", endpoint=0,
+                           json={"kind": "subject", "name": f"{ISSUER}#alice", "is_blocked": False}).ok
+    wait_for_status(cluster, control_token, 401)
+    return [get_statuses(cluster, token) for token in tokens]
+
+
+@pytest.mark.parametrize("offset_s", [0, 3600])
+def test_revocation_covers_a_minute_beyond_the_clock_of_the_key_server(issuer_cluster, key_server, offset_s):
+    key_server.clock_offset_s = offset_s
+    assert revoke_outside_subject(issuer_cluster, key_server, [max(59, offset_s + 30)]) == [{401}]
+    later_token = create_outside_token(key_server.private_key, iat=time.time() + offset_s + 62)
+    assert get_statuses(issuer_cluster, later_token) == {200}
+
+
+def test_outside_token_is_revoked_if_the_catalog_is_behind(issuer_cluster, key_server, make_clock_environment):
+    with run_gateway(issuer_cluster, make_clock_environment("+30m")):
+        assert revoke_outside_subject(issuer_cluster, key_server, [1800]) == [{401}]
+
+
+@known_bugs.expect_failure("X53: a token outlasts a revocation if its outside issuer is ahead of every visible clock")
+def test_outside_token_from_a_clock_that_the_key_server_does_not_show_is_revoked(issuer_cluster, key_server):
+    statuses = revoke_outside_subject(issuer_cluster, key_server, [3600])
+    with known_bugs.check_promise():
+        assert statuses == [{401}]

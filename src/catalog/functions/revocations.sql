@@ -15,14 +15,15 @@ BEGIN
     OR EXISTS (SELECT FROM revocations
                WHERE kind = 'subject' AND name = caller->>'subject'
                  AND (is_blocked OR coalesce((caller->>'revocation_version')::bigint < version,
-                                             (caller->>'issued_at_s')::bigint <= revoked_at_s + clock_skew_s)));
+                                             (version > 1 AND name NOT LIKE '%#%')
+                                             OR (caller->>'issued_at_s')::bigint <= revoked_at_s + clock_skew_s)));
 END $$;
 
 CREATE FUNCTION revoke_tokens(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   max_name_bytes CONSTANT int := 1024;
   issuer_skew_s CONSTANT float8 := 60;
-  catalog_lag_s CONSTANT float8 := greatest((request#>>'{caller,gateway_time_s}')::float8 - get_time(), 0);
+  catalog_lag_s CONSTANT float8 := greatest((request#>>'{caller,issuer_time_s}')::float8 - get_time(), 0);
   revocation revocations;
 BEGIN
   IF request->>'kind' = 'token' AND request->>'name' !~ '^[0-9a-f]{32}$' THEN
