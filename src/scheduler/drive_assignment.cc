@@ -43,6 +43,18 @@ std::vector<DriveId> list_avoided_drives(const ClusterState& state, const TapeSt
   return drive_ids;
 }
 
+// A paused tape server keeps its cartridges, and each load of one occupies a drive until its timeout. Once two have
+// failed, the erase and verify mounts of all such tapes together get about a tenth of one drive's time.
+bool is_locked_tape_deferred(const ClusterState& state, const Demand& demand) {
+  constexpr double kMinLoadTimeoutS = 3;
+  constexpr double kMaxDriveShare = 0.1;
+  if (demand.kind != MountKind::erase && demand.kind != MountKind::verify) return false;
+  const TapeState& tape = *demand.tape;
+  if (tape.drive != nullptr || tape.failed_drive_ids.size() < 2 || !tape.retry_at_s) return false;
+  const double round_s = std::ssize(state.locked_tape_ids) * (kMinLoadTimeoutS + 2 * state.model.cycle_s);
+  return state.locked_tape_ids.contains(tape.tape_id) && state.get_age_s(*tape.retry_at_s) < round_s / kMaxDriveShare;
+}
+
 using RankedDemand = std::pair<double, const Demand*>;
 
 class DriveAssigner {
@@ -70,6 +82,7 @@ class DriveAssigner {
       const Demand& demand = *ranked.second;
       if (demand.tape != nullptr && served_tapes_.contains(demand.tape)) continue;
       if (demand.kind == MountKind::read && !can_start_read(demand)) continue;
+      if (is_locked_tape_deferred(state_, demand)) continue;
       if (demand.kind == MountKind::write) {
         assign_write(demand);
       } else if (!try_mount(demand, *demand.tape)) {

@@ -28,6 +28,28 @@ TEST_F(TapeFailuresTest, WritesToAFailedTapeIfThePoolHasNoOther) {
   EXPECT_THAT(decide_tapes(MountKind::write), ElementsAre(TapeId{1}));
 }
 
+TEST_F(TapeFailuresTest, OverdueEraseOfALockedTapeLeavesTheDriveToOtherWork) {
+  add_drives(2);
+  add_scratch_tapes(3);
+  add_queue(catalog::QueueKind::archive, 1, "", 1);
+  catalog::TapeInfo& tape = add_written_tape(0.5);
+  tape.tail_since_s = view.now_s - 1e9;
+  tape.retry_at_s = view.now_s - 1;
+  view.drives[1].is_usable = false;
+  view.drives[1].locked_tape_id = tape.tape_id;
+  EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));  // The server may be dead, and not paused.
+
+  tape.failed_drive_ids = {DriveId{1}, DriveId{1}};
+  EXPECT_THAT(decide_tapes(MountKind::write), ElementsAre(TapeId{1}));
+
+  tape.retry_at_s = view.now_s - 1e6;
+  EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));
+
+  tape.retry_at_s = view.now_s - 1;
+  view.drives[1].locked_tape_id = {};
+  EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));
+}
+
 TEST_F(TapeFailuresTest, TriesEveryDriveBeforeOneThatHasFailed) {
   add_drives(3);
   add_recalls("a", 1);
