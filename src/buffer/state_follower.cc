@@ -20,6 +20,11 @@ bool is_draining(const catalog::Membership& membership) {
   return node != nullptr && node->is_draining;
 }
 
+bool has_unlink_error(const ReplicaTable& table, ReplicaId replica_id) {
+  const std::optional<ReplicaInfo> info = table.find(replica_id);
+  return info && info->has_unlink_error;
+}
+
 }  // namespace
 
 void halt_if_unknown(node::NodeContext& context, ReplicaId replica_id, ReplicaState state) {
@@ -60,8 +65,10 @@ bool StateFollower::apply_state(ReplicaId replica_id, ReplicaState state, std::o
 }
 
 Status StateFollower::poll_notices() {
-  catalog::PollReplicaNotices poll{.incarnation = context_.membership.get_incarnation()};
+  catalog::PollReplicaNotices poll{.incarnation = context_.membership.get_incarnation(),
+                                   .after_notice_id = after_notice_id_};
   std::erase_if(deferred_notices_, [&](const auto& notice) {
+    if (has_unlink_error(local_.table, notice.second)) return true;
     const bool is_unlinked = !local_.table.find(notice.second);
     (is_unlinked ? confirmed_notice_ids_ : poll.deferred_notice_ids).push_back(notice.first);
     return is_unlinked;
@@ -72,13 +79,17 @@ Status StateFollower::poll_notices() {
   confirmed_notice_ids_.clear();
   FTA_TRY(report_absent_replicas(notices));
   for (const catalog::ReplicaNotice& notice : notices) {
-    if (apply_state(notice.replica_id, notice.state, notice.needs_copy) && notice.state == ReplicaState::removed) {
+    if (notice.state == ReplicaState::removed && has_unlink_error(local_.table, notice.replica_id)) {
+      after_notice_id_ = notice.notice_id;
+    } else if (apply_state(notice.replica_id, notice.state, notice.needs_copy) &&
+               notice.state == ReplicaState::removed) {
       deferred_notices_.emplace(notice.notice_id, notice.replica_id);
     } else {
       confirmed_notice_ids_.push_back(notice.notice_id);
     }
   }
   if (std::ssize(notices) < poll.limit) {
+    after_notice_id_ = 0;
     local_.poll_trigger.mark_drained();
   } else if (poll.limit > 0) {
     local_.poll_trigger.request_poll();

@@ -31,6 +31,9 @@ class StateFollower {
   LocalReplicas& local_;
   std::vector<int64_t> confirmed_notice_ids_;
   std::unordered_map<int64_t, ReplicaId> deferred_notices_;  // By notice id: `removed`, and still on the disk.
+  // The order for a replica with an unlink error is neither confirmed nor deferred. Each pass reads it again, and this
+  // cursor then skips it.
+  int64_t after_notice_id_ = 0;
   std::jthread unlinker_;
   std::jthread follower_;
 };

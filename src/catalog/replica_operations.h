@@ -50,8 +50,9 @@ struct PollReplicaNotices {
   Incarnation incarnation;
   std::vector<int64_t> confirmed_notice_ids;
   std::vector<int64_t> deferred_notice_ids;  // Received and not yet confirmable; not returned again.
+  int64_t after_notice_id = 0;               // Notices commit in any order, so a caller must return to zero.
   int limit = 5000;
-  FTA_FIELDS(PollReplicaNotices, incarnation, confirmed_notice_ids, deferred_notice_ids, limit)
+  FTA_FIELDS(PollReplicaNotices, incarnation, confirmed_notice_ids, deferred_notice_ids, after_notice_id, limit)
 };
 
 // Returns the state of replicas found on this node's disk, in order, and first aborts their uploads if

@@ -86,6 +86,28 @@ def test_unlink_error_keeps_no_other_deleted_replica(cluster):
     cluster.check_audit()
 
 
+@pytest.mark.settings(buffer_nodes=2)
+def test_many_failing_unlink_orders_block_no_later_notice(cluster):
+    order_count = 25_000  # Exceeds the number of notices that a node defers.
+    cluster.run_fta("drive", "down", "--all")
+    write_files(cluster, "/damaged", 1, size=1000, endpoint=0)
+    [damaged_path] = list_replica_files(cluster, "buffer-0")
+    make_unlink_fail(damaged_path)
+    cluster.run_fta("rm", "-r", "/damaged")
+    wait_until(lambda: cluster.list_alarm_sources("cannot be unlinked") == {"buffer-0"})
+    cluster.query_catalog(
+        "INSERT INTO replica_notices (replica_id, file_id, node_id, is_unlink_order) "
+        "SELECT replica_id, file_id, node_id, true FROM replica_notices JOIN nodes USING (node_id), "
+        "generate_series(1, %s) WHERE name = 'buffer-0' AND is_unlink_order", order_count)
+    write_files(cluster, "/later", 1, size=1000, endpoint=0)
+    cluster.run_fta("rm", "-r", "/later")
+    wait_until(lambda: list_replica_files(cluster, "buffer-0") == [damaged_path], 30, "the later unlink")
+    assert cluster.query_catalog("SELECT count(*) > %s FROM replica_notices", order_count) == [(True,)]
+
+    damaged_path.rmdir()
+    wait_until(lambda: not cluster.query_catalog("TABLE replica_notices LIMIT 1"), description="the confirmations")
+
+
 @pytest.mark.settings(buffer_nodes=2, buffer_capacity_bytes="20MB")
 def test_unlink_error_does_not_stop_eviction(cluster):
     cluster.wait_until_archived(list(write_files(cluster, "/damaged", 1, size=5_000_000, endpoint=0)))

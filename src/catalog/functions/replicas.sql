@@ -26,10 +26,11 @@ BEGIN
                CASE WHEN state = 'recall' THEN (SELECT is_draining FROM nodes WHERE node_id = node)
                     ELSE state IN ('ingest', 'repack') AND needs_copy(file_id, node) END needs_copy
         FROM (SELECT * FROM replica_notices
-              WHERE node_id = node AND notice_id IS DISTINCT FROM deferred_ids[width_bucket(notice_id, deferred_ids)]
+              WHERE node_id = node AND notice_id > after_id
+                    AND notice_id IS DISTINCT FROM deferred_ids[width_bucket(notice_id, deferred_ids)]
               ORDER BY notice_id LIMIT row_limit) notices,
              select_replica_state(file_id, replica_id, is_unlink_order)) notice)) END
-    FROM (SELECT node, (request->>'limit')::int row_limit,
+    FROM (SELECT node, (request->>'limit')::int row_limit, coalesce((request->>'after_notice_id')::bigint, 0) after_id,
                  ARRAY(SELECT jsonb_path_query(request, '$.deferred_notice_ids[*]')::bigint ORDER BY 1) deferred_ids
           FROM ROWS FROM (jsonb_array_elements(requests), unnest(node_ids)) listed (request, node) OFFSET 0) polls);
 END $$;
