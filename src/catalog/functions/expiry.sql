@@ -76,7 +76,8 @@ DECLARE
   max_upload_duration_s CONSTANT float8 := 86400;
   retry_cutoff_s float8 := service_time_s - retry_lifetime_s;
   stage_cutoff_s float8 := service_time_s - (request->'stage_request_lifetime_s')::float8;
-  item_count int;
+  item_count int;  -- Includes every step with a row limit, because the caller pauses only after zero.
+  log_row_count int;
   id uuid;
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
@@ -84,6 +85,7 @@ BEGIN
                 + expire_outcomes(false, retry_cutoff_s, row_limit);
   DELETE FROM delete_log WHERE log_id = ANY (ARRAY(SELECT log_id FROM delete_log ORDER BY log_id LIMIT row_limit))
                                AND uptime_s < service_time_s - (request->'delete_log_lifetime_s')::float8;
+  GET DIAGNOSTICS log_row_count = ROW_COUNT;
   PERFORM abort_uploads(ARRAY(SELECT file_id FROM uploads
                               WHERE NOT is_aborted AND uptime_s < service_time_s - max_upload_duration_s));
   FOR id IN SELECT request_id FROM stage_requests
@@ -97,6 +99,7 @@ BEGIN
   END LOOP;
   PERFORM expire_aborted_uploads(retry_cutoff_s);
   PERFORM skip_frozen_xact_pages((request->'idempotency_key_lifetime_s')::float8);
-  PERFORM expire_purged_files(service_time_s - (request->'reclaim_deadline_s')::float8);
+  item_count := item_count + log_row_count
+                + expire_purged_files(service_time_s - (request->'reclaim_deadline_s')::float8);
   RETURN make_item_count(item_count);
 END $$;

@@ -94,13 +94,20 @@ BEGIN
     FROM batches);
 END $$;
 
-CREATE FUNCTION expire_purged_files(cutoff_service_time_s float8) RETURNS void LANGUAGE plpgsql STRICT AS $$
-DECLARE row_limit CONSTANT int := 500;
+-- Returns the number of rows removed.
+CREATE FUNCTION expire_purged_files(cutoff_service_time_s float8) RETURNS int LANGUAGE plpgsql AS $$
+DECLARE
+  row_limit CONSTANT int := 500;
+  name_row_count int;
+  copy_row_count int;
 BEGIN
   DELETE FROM purged_names
   WHERE batch_id = ANY (ARRAY(SELECT batch_id FROM purged_names
                               WHERE uptime_s < cutoff_service_time_s LIMIT row_limit));
+  GET DIAGNOSTICS name_row_count = ROW_COUNT;
   DELETE FROM purged_copies
   WHERE batch_number = ANY (ARRAY(SELECT batch_number FROM purged_copies ORDER BY batch_number LIMIT row_limit))
         AND uptime_s < cutoff_service_time_s;
+  GET DIAGNOSTICS copy_row_count = ROW_COUNT;
+  RETURN name_row_count + copy_row_count;
 END $$;
