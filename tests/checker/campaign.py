@@ -45,6 +45,7 @@ def run_in_subprocess(kind: str, seed: int, options: argparse.Namespace, is_isol
     else:
         shutil.rmtree(directory)
     print(f"{kind} {seed}: {sum(result['faults'].values())} faults, {sum(result['outcomes'].values())} operations, "
+          f"{sum(result.get('progress windows', {}).values())} progress windows, "
           f"{len(result['violations'])} violations{f', kept in {directory}' * directory.exists()}\n" +
           format_violations([Violation(*violation) for violation in result["violations"]]), end="", flush=True)
     return result
@@ -80,7 +81,7 @@ def main() -> int:
         print("no partitions: they need root, network namespaces and nftables")
     with concurrent.futures.ThreadPoolExecutor(options.parallel) as pool:
         results = list(pool.map(lambda run: run_in_subprocess(run[0], run[1], options, is_isolated), runs))
-    for name in ("outcomes", "faults", "truncations", "damaged members", "media events"):
+    for name in ("outcomes", "faults", "truncations", "damaged members", "media events", "progress windows"):
         counts = collections.Counter[str]()
         for result in results:
             counts.update(result.get(name, {}))

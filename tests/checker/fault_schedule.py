@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import dataclasses
+import math
 import random
 import re
 import time
@@ -15,6 +16,7 @@ from transient_faults import list_transient_faults
 
 CLIENT_COUNT = 10
 FAULT_FREE_START_S = 6
+FAULT_TIME_PER_WINDOW_S = 60
 
 
 @dataclasses.dataclass
@@ -27,6 +29,9 @@ class FaultSchedule:
 
     def select_faults(self, names: list[str]) -> list[str]:
         return [name for name in names if re.search(self.fault_pattern, name)]
+
+    def count_progress_windows(self) -> int:
+        return math.ceil(self.duration_s / FAULT_TIME_PER_WINDOW_S)
 
 
 def inject_transient_faults(injector: Injector, schedule: FaultSchedule, thread_index: int) -> None:
@@ -54,7 +59,7 @@ def inject_destructive_faults(injector: Injector, schedule: FaultSchedule) -> No
     names += [name for name in names if name.startswith(("damaged_catalog", "unmounted"))]
     for index, name in enumerate(draw_from_shuffled(random.Random(seed), names)):
         time.sleep(1)
-        if not injector.wait_until_fault_allowed() or time.monotonic() > deadline_s:
+        if not injector.wait_until_fault_allowed() or time.monotonic() > deadline_s + injector.drained_s:
             return
         if fault_id := faults[name](injector, random.Random(f"{seed} {index}")):
             injector.record_fault_ends()
@@ -81,11 +86,23 @@ def probe_rules(injector: Injector) -> None:
 
 
 def run_workload(injector: Injector, schedule: FaultSchedule, has_faults: bool,
-                 before_faults: Callable[[], None] = lambda: None) -> None:
-    """Returns when the clients have stopped, every fault has ended and its damage is repaired."""
+                 before_faults: Callable[[], None] = lambda: None,
+                 run_window: Callable[[Injector, int], None] | None = None) -> None:
+    """Returns when the clients have stopped, every fault has ended and its damage is repaired.
+
+    `run_window` interrupts the faults at equal intervals. Its time does not count toward `schedule.duration_s`.
+    """
+    window_count = schedule.count_progress_windows() if has_faults and run_window else 0
     with concurrent.futures.ThreadPoolExecutor(schedule.transient_thread_count + 2) as pool:
         futures = [pool.submit(probe_pins, injector)]
-        destructive_futures = []
+        destructive_futures: list[concurrent.futures.Future[None]] = []
+
+        def has_run_ended() -> bool:
+            return injector.stop_event.is_set() or injector.client.abort_event.is_set() or any(
+                future.done() and future.exception() for future in futures + destructive_futures)
+
+        def count_fault_threads() -> int:
+            return sum(not future.done() for future in futures[1:] + destructive_futures)
 
         def supervise() -> None:
             try:
@@ -97,9 +114,12 @@ def run_workload(injector: Injector, schedule: FaultSchedule, has_faults: bool,
                     destructive_futures.append(pool.submit(inject_destructive_faults, injector, schedule))
                     futures.extend(pool.submit(inject_transient_faults, injector, schedule, index)
                                    for index in range(schedule.transient_thread_count))
-                wait_until(lambda: injector.stop_event.is_set() or injector.client.abort_event.is_set() or any(
-                    future.done() and future.exception() for future in futures + destructive_futures),
-                    schedule.duration_s)
+                for index in range(window_count + 1):
+                    wait_until(has_run_ended, schedule.duration_s / (window_count + 1))
+                    if run_window and index < window_count:
+                        with injector.drain_faults(count_fault_threads):
+                            if not has_run_ended():
+                                run_window(injector, index)
             finally:
                 injector.stop_event.set()
             concurrent.futures.wait(futures)

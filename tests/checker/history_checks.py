@@ -10,6 +10,7 @@ from history import (ARCHIVED_LOCALITIES, TAPE_COPY_COUNT, Record, Violation, ge
                      list_unrepaired_faults, select_events, select_operations)
 from linearizability import MUTATIONS, check_linearizability, get_group
 from media_checks import check_media
+from progress_checks import check_progress
 from recording_client import has_status
 from refusals import check_buffer_full_refusals
 from storage import compute_crc32c
@@ -236,5 +237,5 @@ def check_history(history: list[Record], summaries: list[Record]) -> list[Violat
             *check_disk_usage(history), *check_linearizability(history, versions), *check_refusals(history),
             *check_idempotency(history), *check_archived_claims(history, versions), *check_pins(history),
             *check_losses(history), *check_full_pool_alarms(history), *check_buffer_full_refusals(history),
-            *check_reclaim_deadline(history, versions), *check_media(history),
+            *check_reclaim_deadline(history, versions), *check_media(history), *check_progress(history),
             *check_final_state(history, versions, summaries)]

@@ -3,11 +3,12 @@
 import collections
 import contextlib
 import itertools
+import math
 import pathlib
 import random
 import threading
 import time
-from typing import Iterator
+from typing import Callable, Iterator
 
 from cluster import Cluster
 from history import wait_until
@@ -28,7 +29,10 @@ class Injector:
         self.workload = workload
         self.client = workload.client
         self.stop_event = threading.Event()
+        self.drained_s = 0.0  # The total time within drain_faults.
         self._is_suspended = False
+        self._suspension_lock = threading.Lock()
+        self._waiting_thread_ids: set[int] = set()
         self._locks = {node: threading.Lock() for node in cluster.list_nodes()}
         self._fault_ids = itertools.count(1)
         self._open_fault_ids: dict[int, list[int]] = collections.defaultdict(list)  # By thread.
@@ -36,10 +40,26 @@ class Injector:
     def wait_until_fault_allowed(self) -> bool:
         """Returns False if the faults have ended."""
         while not self.stop_event.is_set() and not self.client.abort_event.is_set():
-            if not self._is_suspended and self.client.get_outage_s() < MAX_OUTAGE_WITH_FAULTS_S:
-                return True
+            with self._suspension_lock:
+                if not self._is_suspended and self.client.get_outage_s() < MAX_OUTAGE_WITH_FAULTS_S:
+                    self._waiting_thread_ids.discard(threading.get_ident())
+                    return True
+                self._waiting_thread_ids.add(threading.get_ident())
             time.sleep(0.25)
         return False
+
+    @contextlib.contextmanager
+    def drain_faults(self, count_fault_threads: Callable[[], int]) -> Iterator[None]:
+        """Waits until every thread that injects faults is in wait_until_fault_allowed, and keeps it there."""
+        start_s = time.monotonic()
+        with self._suspension_lock:
+            self._is_suspended = True
+        try:
+            wait_until(lambda: len(self._waiting_thread_ids) >= count_fault_threads(), math.inf)
+            yield
+        finally:
+            self.drained_s += time.monotonic() - start_s
+            self._is_suspended = False
 
     @contextlib.contextmanager
     def suspend_faults(self) -> Iterator[None]:

@@ -112,7 +112,8 @@ class RecordingClient:
 
     def fetch_json(self, request: Request) -> Any:
         """Returns the body of the first 200 from any endpoint, or None. Records nothing."""
-        for endpoint in random.sample(self.endpoints, len(self.endpoints)):
+        endpoints = self.endpoints  # Another thread can replace the list.
+        for endpoint in random.sample(endpoints, len(endpoints)):
             if has_status(attempt := self.send(dataclasses.replace(request, endpoint=endpoint)), 200):
                 return attempt["json"]
         return None

@@ -1,6 +1,7 @@
 """One seed: starts a cluster, runs the workload under faults, and checks the history."""
 
 import collections
+import functools
 import json
 import pathlib
 import random
@@ -23,6 +24,8 @@ from media_checks import count_media_events
 from media_operator import MediaOperator
 from node_state import check_verdicts, describe_nodes, is_recovered, list_fatal_log_lines
 from pool_filler import PoolFiller
+from progress_checks import count_progress_windows
+from progress_windows import run_progress_window
 from recording_client import RecordingClient, Request, has_status
 from simulated_cluster import WOKEN_ROLES, SimulatedCluster
 from standalone import are_all_nodes_alive, count_outcomes
@@ -92,7 +95,7 @@ def count_events(history: list[Record]) -> dict[str, dict[str, int]]:
     return {"faults": count_faults(history), "outcomes": count_outcomes(history),
             "truncations": count_truncations(history), "damaged members": collections.Counter(
                 record["outcome"] for record in select_events(history, "member_damage")),
-            "media events": count_media_events(history)}
+            "media events": count_media_events(history), "progress windows": count_progress_windows(history)}
 
 
 def finish_run(injector: Injector, timeout_s: float, reclaim_deadline_s: float) -> Record:
@@ -157,8 +160,10 @@ def run_seed(seed: int, directory: pathlib.Path, schedule: FaultSchedule, has_fa
             injector.workload.other_clients.append(PoolFiller(injector.workload).run)
         if seed % 2:
             MediaOperator(cluster, injector.workload).join_workload()
+        # Full pools stop uploads and archival without any fault.
+        run_window = None if has_full_pools else functools.partial(run_progress_window, cluster, RECLAIM_DEADLINE_S)
         with watch_status(client, lambda: describe_members(cluster)):
-            run_workload(injector, schedule, has_faults, lambda: take_catalog_snapshot(injector))
+            run_workload(injector, schedule, has_faults, lambda: take_catalog_snapshot(injector), run_window)
         result = finish_run(injector, RECOVERY_TIMEOUT_S, RECLAIM_DEADLINE_S)
         if drops_wake_ups and cluster.list_roles_with_dropped_wake_ups() == WOKEN_ROLES:
             result["faults"]["all_wake_ups_dropped"] = 1

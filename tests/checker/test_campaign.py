@@ -11,4 +11,5 @@ def test_seeded_faults_break_no_promise():
                              "--duration-s=30"], capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     assert re.search(r"^[1-9]\d* faults:", result.stdout, re.MULTILINE)
+    assert re.search(r"^1 progress windows:", result.stdout, re.MULTILINE)
     assert "put 201" in result.stdout and "get 200" in result.stdout

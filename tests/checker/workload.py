@@ -129,11 +129,11 @@ class SimulatedUser:
         weights = self._list_action_weights()
         while not self._workload.stop_event.wait(self._choose_think_time_s()):
             if self._deferred and time.monotonic() > self._deferred[0]["attempts"][-1]["end_s"] + DEFERRAL_S:
-                self._resolve(self._deferred.pop(0))
+                self.resolve_operation(self._deferred.pop(0))
             if not self._workload.are_users_suspended:
                 self._random.choices(list(weights), list(weights.values()))[0]()
         for operation in self._deferred:
-            self._resolve(operation)
+            self.resolve_operation(operation)
 
     def _list_action_weights(self) -> dict[Callable[[], None], float]:
         return {
@@ -166,7 +166,7 @@ class SimulatedUser:
         """Returns the operation once it is resolved."""
         operation = self._client.begin(kind, **arguments)
         self._client.attempt(operation, create_mutation_request(operation))
-        self._resolve(operation)
+        self.resolve_operation(operation)
         return operation
 
     def _mutate(self, kind: str, **arguments: object) -> Record:
@@ -177,12 +177,13 @@ class SimulatedUser:
         if self._random.random() < 0.1 and is_deferrable:
             request.disconnect_after_bytes = len(request.body)
         if self._client.attempt(operation, request) or not is_deferrable:
-            self._resolve(operation)
+            self.resolve_operation(operation)
         else:
             self._deferred.append(operation)
         return operation
 
-    def _resolve(self, operation: Record) -> None:
+    def resolve_operation(self, operation: Record) -> None:
+        """Repeats `operation` until its outcome is known, and records it."""
         deadline_s = time.monotonic() + RESOLUTION_TIMEOUT_S
         while not operation["result"] and time.monotonic() < deadline_s:
             if is_refused(operation) and len(operation["attempts"]) > 1 or self._client.abort_event.wait(0.2):
