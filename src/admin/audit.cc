@@ -6,6 +6,7 @@
 #include "catalog/media_operations.h"
 #include "common/api.h"
 #include "common/clock.h"
+#include "common/progress.h"
 #include "node/addressing.h"
 
 namespace fta::admin {
@@ -86,6 +87,7 @@ Result<AuditOutcome> audit_cluster(const node::NodeContext& context, const Audit
                          return report;
                        }));
   }
+  const ExpectedWait wait;
   AuditOutcome outcome;
   for (auto& [name, pending_report] : parts) {
     const Result<AuditReport> report = pending_report.get();

@@ -5,6 +5,7 @@
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/path.h"
+#include "common/progress.h"
 #include "common/strict_json.h"
 #include "http/client.h"
 
@@ -135,6 +136,7 @@ void Issuer::wait_for_reload(std::unique_lock<std::mutex>& lock, double min_star
     }
     const double remaining_s = *pending_reload_start_s_ + timeout_s - get_monotonic_s();
     if (remaining_s <= 0) return;
+    const ExpectedWait wait;
     state_changed_.wait_for(lock, Seconds(remaining_s));
   }
 }

@@ -1,6 +1,7 @@
 #include "buffer/following_reader.h"
 
 #include "common/clock.h"
+#include "common/progress.h"
 
 namespace fta::buffer {
 namespace {
@@ -27,6 +28,7 @@ Result<std::string_view> FollowingReader::read() {
       remainder_.length -= byte_count;
       if (byte_count > 0 || !remainder_.is_partial) return part;
     }
+    report_progress();  // The writer may be waiting for a peer.
     FTA_TRY(open_source(delay_s));
   }
   return std::string_view();

@@ -3,6 +3,8 @@
 #include <mutex>
 #include <set>
 
+#include "common/progress.h"
+
 namespace fta::buffer {
 
 // Notices a disk operation that does not return. Its clock advances only through advance_clock, so a pause of the
@@ -11,12 +13,16 @@ class HangDetector {
  public:
   static constexpr double kTimeoutS = 15;
 
-  // The timeout grows with `byte_count`: the size of the file that `operation` may have to flush or to free.
+  // A request that is inside one operation for `request_timeout_s` loses its connection.
+  explicit HangDetector(double request_timeout_s) : request_timeout_s_(request_timeout_s) {}
+
+  // Both timeouts grow with `byte_count`: the size of the file that `operation` may have to flush or to free.
   template <class Operation>
   auto watch_operation(const Operation& operation, int64_t byte_count = 0) {
-    constexpr double kMinBytesPerS = 10e6;
+    const double transfer_s = static_cast<double>(byte_count) / kMinDiskBytesPerS;
+    const ExpectedWait wait(request_timeout_s_ + transfer_s);
     std::unique_lock lock(mutex_);
-    const auto deadline = deadlines_s_.insert(now_s_ + kTimeoutS + static_cast<double>(byte_count) / kMinBytesPerS);
+    const auto deadline = deadlines_s_.insert(now_s_ + kTimeoutS + transfer_s);
     lock.unlock();
     auto result = operation();
     lock.lock();
@@ -36,6 +42,7 @@ class HangDetector {
   }
 
  private:
+  const double request_timeout_s_;
   mutable std::mutex mutex_;
   double now_s_ = 0;
   std::multiset<double> deadlines_s_;

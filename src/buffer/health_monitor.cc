@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "buffer/transfer_check.h"
+#include "common/progress.h"
 
 namespace fta::buffer {
 namespace {
@@ -51,9 +52,11 @@ HealthMonitor::HealthMonitor(node::NodeContext& context, LocalReplicas& local, c
                       answer.is_disk_hung = local_.hang_detector.is_hung();
                       return exchange.respond_json(answer);
                     });
-  context.add_route(
-      "PUT", kTransferTestPath, auth::Permission::internal,
-      [this](http::Exchange& exchange, const auth::Principal&) { return serve_transfer_test(local_.store, exchange); });
+  context.add_route("PUT", kTransferTestPath, auth::Permission::internal,
+                    [this](http::Exchange& exchange, const auth::Principal&) {
+                      const ExpectedWait wait;  // A hung disk must not end the process.
+                      return serve_transfer_test(local_.store, exchange);
+                    });
 }
 
 void HealthMonitor::fill_report(catalog::NodeReport& report) const {

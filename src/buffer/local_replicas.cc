@@ -20,6 +20,16 @@ SpaceLedger make_ledger(const Settings& settings) {
            get_floor_bytes(settings.repack_floor_fraction)}};
 }
 
+// A close can hang like any other operation, and that of an unfinished file also unlinks it.
+template <class FileHolder>
+void close_file(HangDetector& hang_detector, FileHolder& file) {
+  const auto reset_file = [&] {
+    file.reset();
+    return true;
+  };
+  if (file) hang_detector.watch_operation(reset_file, file->get_record().size);
+}
+
 // Polls an AbandonCheck between the disk operations of a stream, which cannot be interrupted.
 class AbandonPoller {
  public:
@@ -61,7 +71,7 @@ class LocalReplicas::Sink final : public ReplicaSink {
         file_(new ReplicaFileWriter(local.store.create_file(request.key))) {}
 
   ~Sink() override {
-    file_.reset();
+    close_file(local_.hang_detector, file_);
     if (!is_complete_) local_.table.erase(get_id());
   }
 
@@ -138,7 +148,7 @@ class LocalReplicas::Reader final : public ReplicaReader {
       : local_(local), request_(request), abandon_poller_(should_abandon) {}
 
   ~Reader() override {
-    file_.reset();
+    close_file(local_.hang_detector, file_);
     local_.table.release_reference(request_.replica_id);
   }
 
@@ -176,6 +186,7 @@ LocalReplicas::LocalReplicas(const std::filesystem::path& data_directory, const 
                              const Settings& settings, Publisher publisher)
     : store(data_directory, cluster_id),
       table(make_ledger(settings)),
+      hang_detector(std::max(settings.idle_timeout_s, HangDetector::kTimeoutS)),
       catalog_wait_s_(settings.catalog_wait_s),
       publisher_(std::move(publisher)) {}
 
@@ -193,7 +204,8 @@ Result<std::unique_ptr<ReplicaSink>> LocalReplicas::open_sink(const SinkRequest&
 
 // Through the page cache, because the readers of a hot file all follow the writer closely.
 Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_partial_reader(const ReadRequest& request) const {
-  ReplicaFileReader file = FTA_TRY(store.open_partial_file({request.replica_id, request.file.file_id}));
+  const ReplicaKey key{request.replica_id, request.file.file_id};
+  ReplicaFileReader file = FTA_TRY(hang_detector.watch_operation([&] { return store.open_partial_file(key); }));
   const int64_t offset = std::min(request.offset, file.get_record().size);
   FTA_TRY(file.set_range(offset, std::min(request.length, file.get_record().size - offset), /*is_reused=*/true));
   return std::make_unique<ReplicaFileReader>(std::move(file));

@@ -5,6 +5,7 @@
 
 #include "buffer/failover_reader.h"
 #include "common/clock.h"
+#include "common/progress.h"
 
 namespace fta::buffer {
 namespace {
@@ -38,6 +39,7 @@ ParallelReader::ParallelReader(Options options, std::counting_semaphore<>& strea
 
 ParallelReader::~ParallelReader() {
   for (std::jthread& stream : streams_) stream.request_stop();
+  const ExpectedWait wait;
   for (std::jthread& stream : streams_) stream.join();
   stream_budget_.release(std::ssize(streams_) - 1);
 }
@@ -51,6 +53,7 @@ Result<std::string_view> ParallelReader::read() {
   if (!current_range_.empty()) free_buffers_.push_back(std::exchange(current_range_, {}));
   if (next_read_index_ == range_count_) return std::string_view();
   if (!fetched_ranges_.contains(next_read_index_)) add_streams();
+  const ExpectedWait wait;
   range_fetched_.wait(lock, [&] { return fetched_ranges_.contains(next_read_index_); });
   Result<std::string>& range = fetched_ranges_.at(next_read_index_);
   if (!range) return tl::unexpected(range.error());

@@ -1,5 +1,7 @@
 #include "buffer/parallel_sink.h"
 
+#include "common/progress.h"
+
 namespace fta::buffer {
 
 Status ParallelSink::write(std::string_view data) {
@@ -17,6 +19,7 @@ Result<FileRecord> ParallelSink::finish() {
   if (!range_.empty()) FTA_TRY(start_range());
   {
     std::unique_lock lock(mutex_);
+    const ExpectedWait wait;
     range_sent_.wait(lock, [&] { return !status_ || unsent_offsets_.empty(); });
     FTA_TRY(status_);
   }
@@ -26,6 +29,7 @@ Result<FileRecord> ParallelSink::finish() {
 Status ParallelSink::start_range() {
   FTA_TRY(reservation_->write("\n"));  // Restarts its idle timeout.
   std::unique_lock lock(mutex_);
+  const ExpectedWait wait;
   range_sent_.wait(lock, [&] {
     return !status_ || unsent_offsets_.empty() ||
            (unsent_offsets_.size() < kStreamCount && range_offset_ < *unsent_offsets_.begin() + kSinkWindowBytes);
@@ -53,6 +57,7 @@ void ParallelSink::send_range(int64_t offset, std::string data) {
 }
 
 Status RangeAssembler::add_range(int64_t offset, std::string data) {
+  const ExpectedWait wait;  // The holder of mutex_ waits for the disk.
   const std::lock_guard lock(mutex_);
   FTA_TRY(status_);
   if (offset < offset_ || offset >= offset_ + kSinkWindowBytes || offset % kSinkRangeBytes != 0) {
@@ -68,6 +73,7 @@ Status RangeAssembler::add_range(int64_t offset, std::string data) {
 }
 
 Result<FileRecord> RangeAssembler::finish() {
+  const ExpectedWait wait;
   const std::lock_guard lock(mutex_);
   FTA_TRY(std::exchange(status_, make_error(ErrorCode::invalid_argument, "the replica is already finished")));
   return sink_->finish();

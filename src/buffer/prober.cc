@@ -73,6 +73,7 @@ bool Prober::is_reachable(const std::string& url) const {
 
 void Prober::wait_until_reachable(const std::vector<std::string>& urls, double timeout_s) const {
   std::unique_lock lock(mutex_);
+  const ExpectedWait wait;
   probed_.wait_for(lock, Seconds(timeout_s),
                    [&] { return std::ranges::none_of(urls, std::bind_front(&Prober::is_unreachable, this)); });
 }

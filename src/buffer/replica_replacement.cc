@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/progress.h"
+
 namespace fta::buffer {
 namespace {
 
@@ -19,11 +21,13 @@ ReplicaReplacement::~ReplicaReplacement() {
   if (!copy_.valid()) return;
   is_cancelled_ = true;
   survivor_promise_.set_value(make_error(ErrorCode::cancelled, "the upload has ended"));
+  const ExpectedWait wait;
   copy_.wait();
 }
 
 Result<FileRecord> ReplicaReplacement::finish(const FileRecord& survivor_record) {
   survivor_promise_.set_value(survivor_record);
+  const ExpectedWait wait;
   return copy_.get().map_error([&](const Error& error) {
     return Error{request_.failure.code,
                  fmt::format("{}; and no other node took the replica: {}", request_.failure.message, error.message)};

@@ -4,6 +4,7 @@
 
 #include "common/clock.h"
 #include "common/fault_point.h"
+#include "common/progress.h"
 
 namespace fta::catalog {
 namespace {
@@ -70,6 +71,7 @@ Result<std::string> Transport::attempt_call(MessageHeader header, const std::str
   std::unique_lock lock(mutex_);
   const auto has_ended = [&] { return attempt.outcome || is_shut_down_ || stop.stop_requested(); };
   const auto wait_until = [&](double time_s, auto condition) {
+    const ExpectedWait wait;
     attempt.changed.wait_for(lock, Seconds(time_s - get_monotonic_s()), [&] { return has_ended() || condition(); });
   };
   header.call_id = ++last_call_id_;

@@ -3,6 +3,8 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "common/progress.h"
+
 namespace fta {
 
 double get_monotonic_s() { return Seconds(std::chrono::steady_clock::now().time_since_epoch()).count(); }
@@ -10,6 +12,7 @@ double get_monotonic_s() { return Seconds(std::chrono::steady_clock::now().time_
 double get_unix_time_s() { return Seconds(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
 bool sleep_for(double duration_s, const std::stop_token& stop) {
+  const ExpectedWait wait;
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop, Seconds(duration_s), [] { return false; });

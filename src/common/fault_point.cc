@@ -32,7 +32,8 @@ bool reach_fault_point(const char* name) {
     ::unlink(path.c_str());
     ::kill(::getpid(), SIGKILL);
   }
-  while (action == "pause" && is_armed()) sleep_for(0.01);
+  // Not an ExpectedWait: to the watchdog, a paused thread has stalled.
+  while (action == "pause" && is_armed()) std::this_thread::sleep_for(Seconds(0.01));
   return action == "error";
 }
 

@@ -8,6 +8,7 @@
 #include <array>
 
 #include "common/fault_point.h"
+#include "common/progress.h"
 
 namespace fta {
 namespace {
@@ -51,6 +52,7 @@ Result<size_t> File::read_at(int64_t offset, std::span<char> buffer) const {
     if (byte_count < 0) return make_system_error("read", path_);
     if (byte_count == 0) break;
     total_bytes += byte_count;
+    report_progress();
   }
   return total_bytes;
 }
@@ -64,6 +66,7 @@ Status File::write_at(int64_t offset, std::string_view data) const {
     if (byte_count < 0) return make_system_error("write", path_);
     data.remove_prefix(byte_count);
     offset += byte_count;
+    report_progress();
   }
   return {};
 }

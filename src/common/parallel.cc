@@ -6,6 +6,8 @@
 #include <thread>
 #include <vector>
 
+#include "common/progress.h"
+
 namespace fta {
 
 Status run_in_parallel(size_t count, int thread_count, const std::function<Status(size_t)>& run,
@@ -26,6 +28,7 @@ Status run_in_parallel(size_t count, int thread_count, const std::function<Statu
   std::vector<std::jthread> threads;
   while (threads.size() + 1 < std::min<size_t>(count, thread_count)) threads.emplace_back(work);
   work();
+  const ExpectedWait wait;
   threads.clear();
   return outcome;
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/clock.h"
+#include "common/progress.h"
 
 namespace fta {
 
@@ -27,6 +28,7 @@ void TaskPool::stop() {
     is_stopped_ = true;
     changed_.notify_all();
   }
+  const ExpectedWait wait;
   threads_.clear();
 }
 

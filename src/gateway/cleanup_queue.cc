@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "common/clock.h"
+#include "common/progress.h"
 
 namespace fta::gateway {
 
 void CleanupQueue::add_task(Task task) {
   std::unique_lock lock(mutex_);
+  const ExpectedWait wait;
   task_finished_.wait(lock, [&] { return task_count_ < kMaxTaskCount; });
   ++task_count_;
   pool_.start_task([this, task = std::move(task)] { attempt_task(task); });

@@ -7,6 +7,7 @@
 #include "common/checksum.h"
 #include "common/fault_point.h"
 #include "common/path.h"
+#include "common/progress.h"
 #include "gateway/header_fields.h"
 #include "gateway/paths.h"
 #include "tape/format.h"
@@ -173,6 +174,8 @@ class FileStorer {
     FTA_TRY(verify_claims());
     FTA_FAULT_POINT("write.before_commit");
     FTA_TRY(request_.check_cancellation());
+    // The client may have stored a newer version since its connection was closed.
+    if (is_work_aborted()) return make_error(ErrorCode::timeout, "the upload has waited too long for the buffer disk");
     const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(commit_));
     FTA_FAULT_POINT("write.after_commit");
     FTA_TRY(check_same_content(outcome));

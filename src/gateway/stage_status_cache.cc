@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "common/clock.h"
+#include "common/progress.h"
 #include "gateway/paths.h"
 
 namespace fta::gateway {
@@ -134,6 +135,7 @@ Result<StatusPointer> StageStatusCache::refresh_status(catalog::Catalog& catalog
 bool StageStatusCache::claim_load(const std::string& request_id) {
   std::unique_lock lock(mutex_);
   if (loading_ids_.insert(request_id).second) return true;
+  const ExpectedWait wait;
   load_finished_.wait_for(lock, Seconds(kLoadWaitTimeoutS), [&] { return !loading_ids_.contains(request_id); });
   return false;
 }

@@ -101,7 +101,9 @@ class ThreadedServer final : public Server {
 
   void serve_connection(std::unique_ptr<Socket> socket, ConnectionThread& thread, const std::stop_token& stop,
                         bool is_refused) const {
-    const std::stop_callback forward_stop(stop, [&] { thread.socket_stop.request_stop(); });
+    const auto close_connection = [&] { thread.socket_stop.request_stop(); };
+    const std::stop_callback forward_stop(stop, close_connection);
+    const ProgressWatch watch("a request", Waits::exempt, close_connection);
     socket->set_stop_token(thread.socket_stop.get_token());
     socket->set_timeout(options_.head_timeout_s, options_.head_timeout_s);
     if (const Status status = tls_context_ ? socket->start_tls(tls_context_) : Status(); !status) {

@@ -18,6 +18,7 @@
 #include <system_error>
 
 #include "common/clock.h"
+#include "common/progress.h"
 #include "http/tcp_tuning.h"
 
 namespace fta::http {
@@ -59,6 +60,7 @@ double get_silence_s(int descriptor) {
 Result<AddressList> resolve_host(const std::string& host, int port) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* addresses = nullptr;
+  const ExpectedWait wait;
   const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &addresses);
   if (error != 0) return make_error(ErrorCode::unavailable, "resolve {}: {}", host, gai_strerror(error));
   return AddressList(addresses, freeaddrinfo);
@@ -259,6 +261,7 @@ tl::unexpected<Error> Socket::make_failure(std::string_view operation, std::stri
 // So a long wait samples the send queue.
 Status Socket::wait_for(short events, std::string_view operation) const {
   constexpr int kSamplesPerTimeout = 8;
+  const ExpectedWait wait;
   int previous_bytes = 0;
   double now_s = get_monotonic_s();
   double expiry_s = std::min(now_s + timeout_s_, deadline_s_);
@@ -284,6 +287,7 @@ Status Socket::wait_for(short events, std::string_view operation) const {
 }
 
 Result<size_t> Socket::run_system_call(short events, std::string_view operation, const std::function<ssize_t()>& call) {
+  report_progress();
   while (true) {
     const ssize_t result = call();
     if (result >= 0) return result;
@@ -293,6 +297,7 @@ Result<size_t> Socket::run_system_call(short events, std::string_view operation,
 }
 
 Result<size_t> Socket::run_tls_call(std::string_view operation, const std::function<int()>& call) {
+  report_progress();
   while (true) {
     ERR_clear_error();
     const int result = call();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/progress.h"
 #include "http/cancellation.h"
 
 namespace fta::node {
@@ -10,6 +11,7 @@ void add_audit_route(const NodeContext& context, AuditFunction audit) {
   context.add_route("POST", kAuditPath, auth::Permission::internal,
                     [audit = std::move(audit)](http::Exchange& exchange, const auth::Principal&) -> Status {
                       const auto request = FTA_TRY(exchange.read_json<AuditRequest>());
+                      const ExpectedWait wait;  // It lists whole disks.
                       const Result<AuditReport> report = http::run_cancellable_task(
                           exchange, [&](const std::stop_token& stop) { return audit(request.is_deep, stop); });
                       if (report) return exchange.respond_json(*report);

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "common/fault_point.h"
+#include "common/progress.h"
 
 namespace fta::tape {
 namespace {
@@ -35,8 +36,14 @@ ArchiveFeed::ArchiveFeed(const Mount& mount, int64_t free_bytes) : mount_(mount)
   });
 }
 
+ArchiveFeed::~ArchiveFeed() {
+  const ExpectedWait wait;
+  threads_.clear();
+}
+
 Result<ArchiveFeed::State> ArchiveFeed::wait_for_file(double timeout_s) {
   std::unique_lock lock(mutex_);
+  const ExpectedWait wait;
   if (files_.empty() && !is_tape_full_ && !error_) claim_finished_.wait_for(lock, Seconds(timeout_s));
   if (error_) return tl::unexpected(*error_);
   return State{files_.empty() ? nullptr : files_.front(), is_queue_empty_, is_waiting_, is_tape_full_};
@@ -80,6 +87,7 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (claim_needed_.wait(lock, stop, [&] { return needs_claim(); }) && !stop.stop_requested() &&
          !mount_.stop.stop_requested()) {
+    const ProgressWatch watch("the claim of archive jobs", Waits::exempt);
     const int64_t pending_bytes = claimed_offset_ - consumed_offset_ + in_flight_bytes_;
     const ClaimSize size =
         derive_claim_size(mount_.limits, consumed_offset_, get_monotonic_s() - started_at_s, pending_bytes);
@@ -122,6 +130,7 @@ Status ArchiveFeed::claim_jobs(const std::stop_token& stop) {
     }
     claim_finished_.notify_one();
     if (is_queue_empty_) {
+      const ExpectedWait wait;
       claim_needed_.wait_for(lock, stop, Seconds(mount_.limits.get_claim_interval_s(is_waiting_)),
                              [] { return false; });
     } else {
@@ -143,6 +152,7 @@ void ArchiveFeed::fetch_files(const std::stop_token& stop) {
     unfetched_files_.pop_front();
     small_files_.add_file(file->header);
     lock.unlock();
+    const ProgressWatch watch("the read of a file to archive", Waits::exempt);
     const Status status = fetch_file(*file, stop);
     if (status || stop.stop_requested()) continue;
     const catalog::ArchiveJob& job = file->job;
@@ -173,6 +183,7 @@ Status ArchiveFeed::fetch_file(ClaimedFile& file, const std::stop_token& stop) {
   for (SegmentEncoder encoder(file.header); !encoder.is_finished();) {
     {
       std::unique_lock lock(mutex_);
+      const ExpectedWait wait;
       fetch_possible_.wait(lock, stop, [&] { return offset < consumed_offset_ + mount_.limits.buffer_bytes; });
     }
     if (stop.stop_requested()) return make_error(ErrorCode::cancelled, "the mount has ended");

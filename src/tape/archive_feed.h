@@ -30,6 +30,7 @@ class ArchiveFeed {
   };
 
   ArchiveFeed(const Mount& mount, int64_t free_bytes);
+  ~ArchiveFeed();
 
   // Returns at once if there is a next file or the tape is full, and otherwise after the next claim or `timeout_s`.
   Result<State> wait_for_file(double timeout_s);

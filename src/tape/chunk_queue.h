@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "common/progress.h"
 #include "tape/format.h"
 
 namespace fta::tape {
@@ -66,11 +67,13 @@ class ChunkQueue {
   // Returns true as soon as pop would not block.
   bool wait_until_ready(double timeout_s) {
     std::unique_lock lock(mutex_);
+    const ExpectedWait wait;
     return changed_.wait_for(lock, Seconds(timeout_s), [&] { return is_ready(); });
   }
 
   Result<std::string> pop() {
     std::unique_lock lock(mutex_);
+    const ExpectedWait wait;
     changed_.wait(lock, [&] { return is_ready(); });
     if (error_) return tl::unexpected(*error_);
     std::string chunk = std::move(chunks_.front());

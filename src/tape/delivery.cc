@@ -1,6 +1,7 @@
 #include "tape/delivery.h"
 
 #include "common/fault_point.h"
+#include "common/progress.h"
 #include "tape/segment_check.h"
 
 namespace fta::tape {
@@ -14,6 +15,7 @@ Error make_buffer_error(const Error& error) { return {ErrorCode::unavailable, "b
 Delivery::Delivery(TaskPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks, const catalog::RecallJob& job)
     : job_(job) {
   const auto task = std::make_shared<std::packaged_task<Status()>>([this, &replicas, &chunks] {
+    const ProgressWatch watch("the delivery of a recalled file", Waits::exempt);
     Status status = deliver_file(replicas, chunks);
     if (!status) records_.abort(status.error());
     return status;
@@ -24,6 +26,7 @@ Delivery::Delivery(TaskPool& workers, buffer::ReplicaClient& replicas, ChunkPool
 
 Delivery::~Delivery() {
   records_.abort({ErrorCode::cancelled, "the recall was abandoned"});
+  const ExpectedWait wait;
   result_.wait();
 }
 

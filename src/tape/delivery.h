@@ -5,6 +5,7 @@
 
 #include "buffer/replica_client.h"
 #include "catalog/tape_operations.h"
+#include "common/progress.h"
 #include "common/task_pool.h"
 #include "tape/chunk_queue.h"
 
@@ -20,12 +21,18 @@ class Delivery {
   const catalog::RecallJob& get_job() const { return job_; }
   ChunkQueue& get_records() { return records_; }
 
-  const Status& wait_for_reservation() const { return reservation_.get(); }
+  const Status& wait_for_reservation() const {
+    const ExpectedWait wait;
+    return reservation_.get();
+  }
   bool wait_until_finished(double timeout_s) const;
 
   // Errors: `corrupt` if the tape's bytes are wrong, `unavailable` for any failure of the buffer, and the error with
   // which get_records() was aborted.
-  const Status& wait_for_result() const { return result_.get(); }
+  const Status& wait_for_result() const {
+    const ExpectedWait wait;
+    return result_.get();
+  }
 
  private:
   Status deliver_file(buffer::ReplicaClient& replicas, ChunkPool& chunks);

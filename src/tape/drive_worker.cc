@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/fault_point.h"
+#include "common/progress.h"
 #include "tape/library_audit.h"
 #include "tape/sessions.h"
 #include "tape/tape_check.h"
@@ -149,6 +150,7 @@ void DriveWorker::update_faulty_flag() {
 
 void DriveWorker::run_assignments(const std::stop_token& shutdown) {
   while (!shutdown.stop_requested()) {
+    const ProgressWatch watch("a drive", Waits::exempt);
     drive_->set_activity(catalog::DriveActivity::idle);
     if (const std::optional<Assignment> assignment = wait_for_assignment(shutdown)) {
       execute_assignment(*assignment, shutdown);

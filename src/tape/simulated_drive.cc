@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "common/fault_point.h"
+#include "common/progress.h"
 
 namespace fta::tape {
 namespace {
@@ -143,7 +144,10 @@ Status SimulatedDrive::erase() {
   if (is_fault_injected("drive.write_error")) {
     return make_error(ErrorCode::io_error, "drive {}: injected write error", name_);
   }
-  return FTA_TRY(check_data_before_head()) > position_ ? tape_file_.truncate(position_) : Status{};
+  const int64_t tail_bytes = FTA_TRY(check_data_before_head()) - position_;
+  if (tail_bytes == 0) return {};
+  const ExpectedWait wait(static_cast<double>(tail_bytes) / kMinDiskBytesPerS);
+  return tape_file_.truncate(position_);
 }
 
 Status SimulatedDrive::flush() {

@@ -1,6 +1,7 @@
 #include <future>
 
 #include "common/fault_point.h"
+#include "common/progress.h"
 #include "tape/archive_feed.h"
 #include "tape/sessions.h"
 
@@ -13,6 +14,7 @@ constexpr size_t kFlushFileCount = 10'000;
 constexpr int64_t kFlushBytes = 32'000'000'000;
 
 Status record_batch(const Mount& mount, const catalog::RecordSegments& batch) {
+  const ProgressWatch watch("the record of a batch", Waits::exempt);
   const bool is_relabel = batch.start_position == 0;
   if (is_relabel) FTA_FAULT_POINT("relabel.before_record");
   if (!batch.segments.empty()) FTA_FAULT_POINT("archive.before_record");
@@ -29,6 +31,11 @@ class WriteSession {
         drive_(mount.drive),
         batch_{mount.order.mount_id, mount.mounted.tape.generation, mount.mounted.tape.end_position,
                mount.mounted.tape.end_position} {}
+
+  ~WriteSession() {
+    const ExpectedWait wait;
+    if (record_.valid()) record_.wait();
+  }
 
   Status run_session() {
     FTA_TRY(move_to_end());
@@ -159,6 +166,7 @@ class WriteSession {
   Status wait_for_record() {
     if (!record_.valid()) return {};
     drive_.set_activity(DriveActivity::wait_for_catalog);
+    const ExpectedWait wait;
     return record_.get();
   }
 

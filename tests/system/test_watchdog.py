@@ -8,8 +8,8 @@ import time
 import urllib.parse
 
 import pytest
+import requests
 
-import known_bugs
 from harness import wait_until
 
 pytestmark = pytest.mark.settings(stall_timeout_s=2, catalog_wait_s=3, lease_timeout_s=3, catalog_members=1)
@@ -51,12 +51,74 @@ def test_pause_slow_client_and_catalog_outage_stop_no_node(cluster):
     assert all(node["pid"] for node in cluster.get_nodes(is_current=True))
 
 
-@known_bugs.expect_failure("X19: the watchdog omits the threads of requests and drives")
-def test_stalled_drive_thread_is_reported(cluster):
-    names = cluster.get_node_names("tape")
-    with cluster.arm_fault_point("archive.before_flush", "pause", "tape") as point:
+def list_stalled_nodes(cluster):
+    return [node["name"] for node in cluster.get_nodes() if "stack of threads" in cluster.read_log(node["name"])]
+
+
+@pytest.mark.parametrize("point_name", ["archive.before_flush", "archive.after_claim", "archive.before_record"])
+def test_stalled_drive_thread_is_reported(cluster, point_name):
+    with cluster.arm_fault_point(point_name, "pause", "tape") as point:
         cluster.write_file("/file", b"content")
+        name = point.wait_until_reached()
+        wait_until(lambda: name in list_stalled_nodes(cluster), 2 * WATCHDOG_TIMEOUT_S)
+
+
+def test_recall_leaves_a_server_whose_delivery_stalls(cluster):
+    cluster.write_file("/file", b"content")
+    cluster.evict(["/file"])
+    cluster.run_fta("drive", "down", *(drive["name"] for drive in cluster.run_fta_json("drive", "ls")
+                                       if drive["node"] != "tape-0"))
+    with cluster.arm_fault_point("recall.after_read", "pause", node_names=["tape-0"]) as point:
+        request_id = cluster.stage(["/file"])
         point.wait_until_reached()
-        with known_bugs.check_promise():
-            wait_until(lambda: any("stack of threads" in cluster.read_log(name) for name in names),
-                       2 * WATCHDOG_TIMEOUT_S)
+        cluster.run_fta("drive", "up", "--all")
+        wait_until(lambda: list_stalled_nodes(cluster) == ["tape-0"], 2 * WATCHDOG_TIMEOUT_S)
+        cluster.wait_until_staged(request_id)
+
+
+def test_stalled_request_thread_is_reported(cluster):
+    with cluster.arm_fault_point("write.before_commit", "pause", node_names=["buffer-0"]):
+        with pytest.raises(requests.ConnectionError):
+            cluster.put("/file", b"content", endpoint=0, timeout=4 * WATCHDOG_TIMEOUT_S)
+    assert list_stalled_nodes(cluster) == ["buffer-0"]
+    assert "this node exits: a request on thread" in cluster.read_log("buffer-0")
+
+
+@pytest.mark.settings(idle_timeout_s=15, buffer_nodes=2)
+@pytest.mark.parametrize("method, point_name", [("put", "disk.sync_error"), ("get", "disk.read_error")])
+def test_request_in_a_hung_disk_loses_its_connection_and_has_no_effect(cluster, method, point_name):
+    cluster.run_fta("drive", "down", "--all")
+    cluster.write_file("/file", b"old", endpoint=1)
+    with cluster.arm_fault_point(point_name, "pause", node_names=["buffer-0"]):
+        with pytest.raises(requests.ConnectionError, match="Connection aborted"):
+            getattr(cluster, method)("/file", *[b"new"] * (method == "put"), endpoint=0, timeout=45)
+    access_log = cluster.directory / "logs/access/buffer-0.jsonl"
+    wait_until(lambda: access_log.exists() and '"/file"' in access_log.read_text(), description="the request's end")
+    assert cluster.read_file("/file") == b"old"
+    assert not list_stalled_nodes(cluster)
+
+
+@pytest.mark.settings(mount_s=WATCHDOG_TIMEOUT_S + 3)
+def test_long_mount_and_slow_reader_stop_no_node(cluster):
+    cluster.write_file("/file", content := os.urandom(30_000_000))  # Exceeds the socket buffers.
+    with cluster.get("/file", stream=True) as response:
+        cluster.wait_until_archived(["/file"])
+        assert response.content == content
+    assert not list_stalled_nodes(cluster)
+
+
+@pytest.mark.settings(peer_timeout_s=60, buffer_nodes=2)
+@pytest.mark.parametrize("point_name", ["archive.after_block", "recall.before_read"])
+def test_drive_that_waits_for_paused_buffer_nodes_stops_no_node(cluster, point_name):
+    with cluster.arm_fault_point(point_name, "pause", "tape") as point:
+        cluster.write_file("/file", content := os.urandom(100_000_000))  # Exceeds the drive's read-ahead.
+        if point_name.startswith("recall"):
+            cluster.evict(["/file"])
+            cluster.stage(["/file"])
+        point.wait_until_reached()
+        cluster.pause("buffer-0", "buffer-1")
+    time.sleep(WATCHDOG_TIMEOUT_S + 3)
+    cluster.resume("buffer-0", "buffer-1")
+    cluster.wait_until_archived(["/file"])
+    wait_until(lambda: cluster.get("/file").content == content)
+    assert not list_stalled_nodes(cluster)
