@@ -8,6 +8,7 @@
 #include "buffer/hot_files.h"
 #include "buffer/inventory.h"
 #include "buffer/pin_balancer.h"
+#include "buffer/placement.h"
 #include "buffer/repairer.h"
 #include "buffer/replica_routes.h"
 #include "buffer/state_follower.h"
@@ -20,6 +21,18 @@ namespace {
 
 constexpr double kHangCheckIntervalS = 0.5;
 constexpr double kPinTransferIntervalS = 1;
+constexpr double kMaxAnnouncementDelayS = 30;  // From a plan of the leader until the node list has its headroom.
+
+// An oversize headroom can leave its node no space for uploads. So while they need that node, it is kept only with a
+// repack reserve.
+bool should_keep_oversize_headroom(const catalog::NodeList& list, NodeId node_id) {
+  if (select_headroom_node(list.nodes) != node_id) return false;
+  std::set<std::string_view> other_domains;
+  for (const catalog::NodeInfo& node : list.nodes) {
+    if (node.node_id != node_id && accepts_replicas(node)) other_domains.insert(node.failure_domain);
+  }
+  return other_domains.size() >= 2 || list.leader.repack_reserve_fraction > 0;
+}
 
 }  // namespace
 
@@ -42,9 +55,20 @@ struct BufferNode::Parts {
     return {};
   }
 
+  void update_repack_space() {
+    const auto list = context.membership.get_nodes();
+    local.table.set_repack_reserve(list->leader.repack_reserve_fraction, list->leader.repack_headroom_bytes,
+                                   should_keep_oversize_headroom(*list, context.membership.get_node_id()));
+    // The leader plans at least once per mount cycle. Counting reports excludes the time of a catalog outage.
+    const Settings& settings = context.config.settings;
+    headroom_age_s = list->leader.is_lost ? 0 : headroom_age_s + settings.heartbeat_interval_s;
+    if (headroom_age_s < kMaxAnnouncementDelayS + settings.get_cycle_s()) return;
+    headroom_age_s = 0;
+    local.table.expire_repack_headroom();
+  }
+
   void fill_report(catalog::NodeReport& report) {
-    const catalog::LeaderInfo leader = context.membership.get_nodes()->leader;
-    local.table.set_repack_reserve(leader.repack_reserve_fraction, leader.repack_headroom_bytes);
+    update_repack_space();
     report.buffer = local.table.get_report();
     health.fill_report(report);
     if (const Status status = local.get_disk_status(); !status) {
@@ -133,6 +157,7 @@ struct BufferNode::Parts {
   }
 
   node::NodeContext& context;
+  double headroom_age_s = 0;
   prometheus::Family<prometheus::Counter>& event_totals = prometheus::BuildCounter()
                                                               .Name("fta_buffer_node_events_total")
                                                               .Help("See docs/buffer.md.")

@@ -78,6 +78,13 @@ bool has_fast_node(std::span<const NodeInfo> nodes, const PlacementRequest& requ
   });
 }
 
+NodeId select_headroom_node(std::span<const catalog::NodeInfo> nodes) {
+  const auto selected = std::ranges::min_element(nodes, {}, [](const catalog::NodeInfo& node) {
+    return std::tuple(!accepts_replicas(node), -node.buffer.capacity_bytes, node.node_id);
+  });
+  return selected != nodes.end() && accepts_replicas(*selected) ? selected->node_id : NodeId{};
+}
+
 std::set<std::string> list_avoided_domains(const ClusterConfig& config, const std::string& domain) {
   std::set<std::string> domains{domain};
   const auto local_library = std::ranges::find(config.libraries, domain, &LibraryConfig::failure_domain);

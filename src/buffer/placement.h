@@ -41,6 +41,10 @@ std::vector<const catalog::NodeInfo*> rank_nodes(std::span<const catalog::NodeIn
 // True if a node that is not slow reports space for `request`.
 bool has_fast_node(std::span<const catalog::NodeInfo> nodes, const PlacementRequest& request);
 
+// The largest node that accepts replicas, and among equals the one with the lowest id. Zero if there is none. See
+// SpaceLedger::set_keeps_oversize_headroom.
+NodeId select_headroom_node(std::span<const catalog::NodeInfo> nodes);
+
 // The failure domains that a gateway in `domain` avoids for second replicas: its own and, with local_archive_wait_s,
 // those with a library of the same pool, so that each of two tape copies has a replica next to a drive.
 std::set<std::string> list_avoided_domains(const ClusterConfig& config, const std::string& domain);

@@ -94,6 +94,17 @@ TEST(Placement, NamesTheCauseOfARefusal) {
   EXPECT_EQ(place_upload(nodes, 10).error().code, ErrorCode::too_few_nodes);
 }
 
+TEST(Placement, SelectsTheLargestAcceptingNodeForTheHeadroom) {
+  std::vector nodes = {make_node(2, "a", 500), make_node(1, "b", 0)};
+  EXPECT_EQ(select_headroom_node(nodes), NodeId{1});
+  nodes[0].buffer.capacity_bytes = 2000;
+  EXPECT_EQ(select_headroom_node(nodes), NodeId{2});
+  nodes[0].is_draining = true;
+  EXPECT_EQ(select_headroom_node(nodes), NodeId{1});
+  nodes[1].is_alive = false;
+  EXPECT_EQ(select_headroom_node(nodes), NodeId{});
+}
+
 TEST(Placement, ChoosesInProportionToAvailableBytes) {
   const std::vector nodes = {make_node(1, "a", 900), make_node(2, "b", 100)};
   std::mt19937_64 random(1);

@@ -72,6 +72,9 @@ void ReplicaTable::update_entry(Entry& entry, Mutation mutate) {
   mutate();
   count_replica(before, -1);
   count_replica(entry, +1);
+  // The file has been archived. Uploads could take its space before the leader announces its size.
+  if (before.space_class == SpaceClass::ingest && entry.space_class != SpaceClass::ingest)
+    ledger_.raise_repack_headroom(entry.size);
   if (is_held(before) != is_held(entry) || before.space_class != entry.space_class) {
     if (is_held(before)) ledger_.release_bytes(before.space_class, entry.size);
     if (is_held(entry)) ledger_.charge_bytes(entry.space_class, entry.size);
@@ -365,10 +368,16 @@ std::optional<ReplicaInfo> ReplicaTable::find(ReplicaId replica_id) const {
   return found == entries_.end() ? std::nullopt : std::optional<ReplicaInfo>(found->second);
 }
 
-void ReplicaTable::set_repack_reserve(double fraction, int64_t headroom_bytes) {
+void ReplicaTable::set_repack_reserve(double fraction, int64_t headroom_bytes, bool keeps_oversize_headroom) {
   const std::lock_guard lock(mutex_);
   ledger_.set_repack_reserve(fraction * ledger_.get_capacity_bytes());
-  ledger_.set_repack_headroom(headroom_bytes);
+  ledger_.raise_repack_headroom(headroom_bytes);
+  ledger_.set_keeps_oversize_headroom(keeps_oversize_headroom);
+}
+
+void ReplicaTable::expire_repack_headroom() {
+  const std::lock_guard lock(mutex_);
+  ledger_.expire_repack_headroom();
 }
 
 catalog::BufferReport ReplicaTable::get_report() const {

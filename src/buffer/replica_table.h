@@ -55,8 +55,9 @@ class ReplicaTable {
  public:
   explicit ReplicaTable(const SpaceLedger& ledger) : ledger_(ledger) {}
 
-  // See SpaceLedger::set_repack_reserve and set_repack_headroom. `fraction` is of the capacity.
-  void set_repack_reserve(double fraction, int64_t headroom_bytes);
+  // See SpaceLedger. `fraction` is of the capacity.
+  void set_repack_reserve(double fraction, int64_t headroom_bytes, bool keeps_oversize_headroom);
+  void expire_repack_headroom();
 
   // Adds a replica that was found on the disk.
   void insert(ReplicaKey key, int64_t size, ReplicaState state);

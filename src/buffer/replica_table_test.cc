@@ -51,6 +51,16 @@ TEST_F(ReplicaTableTest, EvictsFromTheSegmentThatMostExceedsItsShare) {
   EXPECT_THAT(claim_evictions(1000), ElementsAre(2, 3, 1, 4));
 }
 
+TEST_F(ReplicaTableTest, ArchivedFileBecomesTheRepackHeadroom) {
+  table.insert(make_key(1), 50, ReplicaState::ingest);
+  table.insert(make_key(2), 200, ReplicaState::ingest);
+  table.insert(make_key(3), 300, ReplicaState::ingest);
+  table.set_state(ReplicaId{2}, ReplicaState::cached);
+  table.set_state(ReplicaId{3}, ReplicaState::removed);
+  table.set_repack_reserve(0, 0, false);
+  EXPECT_EQ(table.get_report().ingest_available_bytes, 680);
+}
+
 TEST_F(ReplicaTableTest, ReplicasInDoubtAreKeptAndResolvedInTurn) {
   table.insert(make_key(1), 100, ReplicaState::unexplained);
   table.insert(make_key(2), 100, ReplicaState::disputed);

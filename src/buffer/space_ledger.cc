@@ -62,9 +62,9 @@ int64_t SpaceLedger::get_total_held_bytes() const {
 // Files within repack's floor do not use it up, because they can be repairs that wait for the repack.
 int64_t SpaceLedger::get_unused_headroom_bytes() const {
   const Account& repack = get_account(SpaceClass::repack);
-  if (repack_headroom_bytes_ <= repack.floor_bytes) return 0;
-  return std::clamp<int64_t>(repack_headroom_bytes_ + repack.floor_bytes - repack.held_bytes, 0,
-                             repack_headroom_bytes_);
+  const int64_t headroom_bytes = get_headroom_bytes();
+  if (headroom_bytes <= repack.floor_bytes) return 0;
+  return std::clamp<int64_t>(headroom_bytes + repack.floor_bytes - repack.held_bytes, 0, headroom_bytes);
 }
 
 int64_t SpaceLedger::get_available_bytes(SpaceClass space_class, int64_t reserved_bytes) const {
@@ -76,15 +76,18 @@ int64_t SpaceLedger::get_available_bytes(SpaceClass space_class, int64_t reserve
     shared_bytes -= std::max({other.floor_bytes, other.reserve_bytes, other.held_bytes}) - other.held_bytes;
   }
   const int64_t headroom_bytes = get_unused_headroom_bytes();
+  const bool is_oversize = get_headroom_bytes() > get_limit_bytes(SpaceClass::repack);
   int64_t max_bytes = free_bytes;
   if (space_class == SpaceClass::repack) {
     shared_bytes = std::max(shared_bytes, headroom_bytes);
-  } else if (own.held_bytes > reserved_bytes) {
+  } else if (own.held_bytes > reserved_bytes && (!is_oversize || keeps_oversize_headroom_)) {
     const Account& recall = get_account(SpaceClass::recall);
     const int64_t recall_floor_bytes =
         &own == &recall ? 0 : std::max<int64_t>(0, recall.floor_bytes - recall.held_bytes);
     shared_bytes = std::min(shared_bytes, free_bytes - headroom_bytes - recall_floor_bytes);
-    max_bytes -= std::min(headroom_bytes, get_account(SpaceClass::repack).reserve_bytes);
+    max_bytes -= is_oversize && space_class == SpaceClass::ingest
+                     ? headroom_bytes + recall_floor_bytes
+                     : std::min(headroom_bytes, get_account(SpaceClass::repack).reserve_bytes);
   }
   return std::max<int64_t>(std::min(max_bytes, std::max(shared_bytes, own.floor_bytes - own.held_bytes)), 0);
 }

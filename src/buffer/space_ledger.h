@@ -1,6 +1,7 @@
 // Admission control for one node's disk (P5). Pure: no I/O, no clock, no lock.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -37,10 +38,15 @@ class SpaceLedger {
   // Keeps `byte_count` for repack like a floor, except that the other classes' floors take precedence.
   void set_repack_reserve(int64_t byte_count) { get_account(SpaceClass::repack).reserve_bytes = byte_count; }
 
-  // The size of the largest file that a repack may have to read. If it exceeds repack's floor, repack can take that
-  // many free bytes even from the other floors, and the other classes leave them unless they hold no other file. Their
-  // floors take precedence, except over the part that is within the repack reserve.
-  void set_repack_headroom(int64_t byte_count) { repack_headroom_bytes_ = byte_count; }
+  // The headroom is the size of the largest file on tape. If it exceeds repack's floor, repack can take that many free
+  // bytes even from the other floors, and the other classes leave them unless they hold no other file. Their floors
+  // take precedence, except over the part that is within the repack reserve.
+  void raise_repack_headroom(int64_t byte_count) { headroom_bytes_[0] = std::max(headroom_bytes_[0], byte_count); }
+  // Forgets the sizes that were last passed to raise_repack_headroom before the previous call.
+  void expire_repack_headroom() { headroom_bytes_ = {0, headroom_bytes_[0]}; }
+  // A headroom above repack's limit does not fit beside the floors, so one node of the cluster keeps it, ahead of its
+  // ingest floor. The others keep none.
+  void set_keeps_oversize_headroom(bool keeps_headroom) { keeps_oversize_headroom_ = keeps_headroom; }
 
   // Ends the claim that a stored file of `size` bytes satisfies.
   void record_stored_file(SpaceClass space_class, int64_t size);
@@ -74,6 +80,7 @@ class SpaceLedger {
     Claim claim;
   };
 
+  int64_t get_headroom_bytes() const { return std::ranges::max(headroom_bytes_); }
   int64_t get_unused_headroom_bytes() const;
   bool can_satisfy_claim(SpaceClass space_class) const;
   int64_t get_free_bytes() const { return capacity_bytes_ - get_total_held_bytes(); }
@@ -83,7 +90,8 @@ class SpaceLedger {
   const Account& get_account(SpaceClass space_class) const { return accounts_[static_cast<int>(space_class)]; }
 
   int64_t capacity_bytes_;
-  int64_t repack_headroom_bytes_ = 0;
+  std::array<int64_t, 2> headroom_bytes_{};  // The maxima since and before the last expire_repack_headroom.
+  bool keeps_oversize_headroom_ = false;
   std::array<Account, kClassCount> accounts_;
 };
 

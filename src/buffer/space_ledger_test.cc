@@ -34,7 +34,7 @@ TEST(SpaceLedger, KeepsTheRepackReserveBeyondTheFloorsOfOtherClasses) {
 
 TEST(SpaceLedger, FullBufferLeavesRepackSpaceForTheLargestFile) {
   SpaceLedger ledger(kCapacity, kFloors);
-  ledger.set_repack_headroom(200);
+  ledger.raise_repack_headroom(200);
   for (const SpaceClass space_class : {ingest, recall}) {
     while (ledger.reserve_bytes(space_class, 0, 5, 0)) {
     }
@@ -46,7 +46,7 @@ TEST(SpaceLedger, FullBufferLeavesRepackSpaceForTheLargestFile) {
 
 TEST(SpaceLedger, RepackTakesOneLargeFileFromTheUnusedIngestFloor) {
   SpaceLedger ledger(kCapacity, kFloors);
-  ledger.set_repack_headroom(200);
+  ledger.raise_repack_headroom(200);
   ledger.charge_bytes(recall, 370);
   EXPECT_EQ(ledger.get_max_file_bytes(repack), 200);
   EXPECT_TRUE(ledger.reserve_bytes(repack, 0, 200, 0));
@@ -55,7 +55,7 @@ TEST(SpaceLedger, RepackTakesOneLargeFileFromTheUnusedIngestFloor) {
 
 TEST(SpaceLedger, HeadroomReducesTheIngestFloorOnlyWithARepackReserve) {
   SpaceLedger ledger(kCapacity, kFloors);
-  ledger.set_repack_headroom(200);
+  ledger.raise_repack_headroom(200);
   ledger.charge_bytes(recall, 370);
   ledger.charge_bytes(ingest, 100);
   EXPECT_EQ(ledger.get_available_bytes(ingest), 500);
@@ -63,9 +63,33 @@ TEST(SpaceLedger, HeadroomReducesTheIngestFloorOnlyWithARepackReserve) {
   EXPECT_EQ(ledger.get_available_bytes(ingest), 330);
 }
 
+TEST(SpaceLedger, OnlyTheSelectedNodeKeepsAnOversizeHeadroom) {
+  SpaceLedger ledger(kCapacity, kFloors);
+  ledger.raise_repack_headroom(500);
+  ledger.charge_bytes(ingest, 100);
+  EXPECT_EQ(ledger.get_available_bytes(ingest), 800);
+  ledger.set_keeps_oversize_headroom(true);
+  EXPECT_EQ(ledger.get_available_bytes(ingest), 330);
+  ASSERT_TRUE(ledger.reserve_bytes(ingest, 0, 330, 0));
+  ASSERT_TRUE(ledger.reserve_bytes(recall, 0, 70, 0));
+  EXPECT_TRUE(ledger.reserve_bytes(repack, 0, 500, 0));
+}
+
+TEST(SpaceLedger, HeadroomOutlastsOneExpiry) {
+  SpaceLedger ledger(kCapacity, kFloors);
+  ledger.charge_bytes(ingest, 100);
+  ledger.raise_repack_headroom(200);
+  for (const int64_t expected_bytes : {630, 630, 730, 730}) {
+    ledger.raise_repack_headroom(100);
+    EXPECT_EQ(ledger.get_available_bytes(ingest), expected_bytes);
+    ledger.expire_repack_headroom();
+  }
+}
+
 TEST(SpaceLedger, HeadroomDoesNotLimitTheSizeOfAnUpload) {
   SpaceLedger ledger(kCapacity, kFloors);
-  ledger.set_repack_headroom(800);
+  ledger.raise_repack_headroom(800);
+  ledger.set_keeps_oversize_headroom(true);
   for (int64_t size = 0; size < 800; size += 100) ASSERT_TRUE(ledger.reserve_bytes(ingest, size, size + 100, 0));
 }
 
@@ -104,7 +128,8 @@ RC_GTEST_PROP(SpaceLedger, ReportsExactlyTheSizesThatItAdmits, ()) {
   for (const SpaceClass held_class : {ingest, recall, repack}) {
     if (*rc::gen::arbitrary<bool>()) ledger.charge_bytes(held_class, draw_bytes(450));
   }
-  if (*rc::gen::arbitrary<bool>()) ledger.set_repack_headroom(draw_bytes(kCapacity));
+  if (*rc::gen::arbitrary<bool>()) ledger.raise_repack_headroom(draw_bytes(kCapacity));
+  ledger.set_keeps_oversize_headroom(*rc::gen::arbitrary<bool>());
   const SpaceClass space_class = *rc::gen::element(recall, repack);
   for (int64_t size = 1; size <= kCapacity; ++size) {
     const bool is_reported =

@@ -13,7 +13,8 @@ constexpr double kCriticalMountedUrgency = 0.85;
 // Rewrites go before the reads that feed them. Between loaded_tape_factor and preemption_factor, so neither stops the
 // other.
 constexpr double kRewriteFactor = 1.45;
-constexpr double kPaceFactor = 1.15;  // Makes up for the times at which users outrank the paced drives.
+constexpr double kPaceFactor = 1.15;         // Makes up for the times at which users outrank the paced drives.
+constexpr double kMinBufferFraction = 0.01;  // Any reserve makes one node keep space for the largest file on tape.
 
 int count_paced_drives(const ClusterState& state, const ReclaimTask& task) {
   if (state.settings.scheduling_policy != SchedulingPolicy::adaptive) return 0;
@@ -25,6 +26,17 @@ int count_guaranteed_drives(const ClusterState& state, const ReclaimTask& task) 
   const double share = (task.library_urgency - tuning.guarantee_start_urgency) /
                        (tuning.guarantee_full_urgency - tuning.guarantee_start_urgency);
   return std::clamp(share, 0.0, 1.0) * state.count_usable_drives(task.tape->library_id);
+}
+
+// True if the buffer may soon drain only after a repack, or after the outage of one pool while others must reclaim.
+bool may_ingest_stall(const ClusterState& state) {
+  return std::ranges::any_of(state.pools, [&](const auto& entry) {
+    const PoolState& pool = entry.second;
+    if (pool.ingest_queue.job_count > 0 && state.usable_drive_count > 0 && state.count_usable_drives(pool) == 0)
+      return true;
+    const PoolSpace space = measure_pool_space(pool);
+    return is_low_on_scratch(space) && (space.tape_count > 0 || pool.ingest_queue.job_count > 0);
+  });
 }
 
 }  // namespace
@@ -62,6 +74,7 @@ ReclaimGuarantee::ReclaimGuarantee(const ClusterState& state, const std::vector<
         library_id, std::min(library.usable_drive_count, std::max(critical_counts[library_id], min_count)));
   }
   if (!guaranteed_.drive_counts.empty()) buffer_fraction_ = size_buffer_fraction(state, tasks);
+  if (may_ingest_stall(state)) buffer_fraction_ = std::max(buffer_fraction_, kMinBufferFraction);
 }
 
 // The running reads count besides the guaranteed ones, because all of them take from the same space.

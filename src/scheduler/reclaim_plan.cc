@@ -93,20 +93,6 @@ bool should_borrow_recall_space(const ClusterState& state, const PoolSpace& spac
          });
 }
 
-// True if a repair or a migration waits for a read, or if the buffer may soon drain only after a repack. An outage of
-// one pool also fills the buffer, while the others must still reclaim.
-bool may_need_rewrite(const ClusterState& state, const RepackStarter& starter) {
-  const auto has_rewrite_queue = [](const auto& tape_queues) {
-    return std::ranges::any_of(tape_queues.second, [](const QueueSummary& queue) { return queue.user.empty(); });
-  };
-  const auto has_unwritable_files = [&](const auto& pool) {
-    return pool.second.ingest_queue.job_count > 0 && state.count_usable_drives(pool.second) == 0;
-  };
-  return std::ranges::any_of(state.recall_queues, has_rewrite_queue) ||
-         (state.usable_drive_count > 0 && std::ranges::any_of(state.pools, has_unwritable_files)) ||
-         std::ranges::any_of(starter.get_spaces(), [](const auto& pool) { return is_low_on_scratch(pool.second); });
-}
-
 }  // namespace
 
 bool can_repack_after_write(const ClusterState& state, const TapeState& tape, double write_cycles, bool is_repack) {
@@ -152,7 +138,6 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
   }
   const std::vector<ReclaimTask> tasks = forecast_reclaim(state, starter.get_spaces());
   plan.guarantee = ReclaimGuarantee(state, tasks);
-  if (tasks.empty() && !may_need_rewrite(state, starter)) plan.max_file_bytes = 0;
   for (const ReclaimTask& task : tasks) {
     const TapeState& tape = *task.tape;
     if (should_repack_before_erase(state, tape)) starter.try_start(tape, 2);

@@ -23,8 +23,8 @@ struct ReclaimPlan {
   std::vector<TapeId> erase_tape_ids;
   std::vector<TapeId> urgent_erase_tape_ids;  // Those that no longer wait for the tape's recalls.
   std::vector<TapeId> verify_tape_ids;
-  int64_t max_file_bytes = 0;           // An upper bound of the largest file on tape, or 0 if none will be rewritten.
-  std::set<PoolId> exhausted_pool_ids;  // Ingest can get no new tape.
+  int64_t max_file_bytes = 0;               // An upper bound of the largest file on tape.
+  std::set<PoolId> exhausted_pool_ids;      // Ingest can get no new tape.
   std::set<PoolId> overcommitted_pool_ids;  // Ingest mounts hold reserved space, and must stop.
   std::vector<std::string> alarms;
   double lifetime_s = 0;  // When to plan again.

@@ -12,11 +12,19 @@ from test_reclaim_deadline import check_reclaim, write_archived_files
 from test_tape_recovery import flip_bit, get_copies, get_tape_column, set_library_up
 
 ONE_POOL = {"tape_copies": 1, "libraries": 1, "tape_servers": 1, "drives": 1, "catalog_members": 1}
+SMALL_NODES = {"buffer_capacity_bytes": "1MB", "reclaim_deadline_s": 10, "catalog_members": 1}
 TIMEOUT_S = 40
 
 
 def list_used_tapes(cluster):
     return [name for name, in cluster.query_catalog("SELECT name FROM tapes WHERE live_file_count > 0")]
+
+
+def write_single_copy_files(cluster, size):
+    cluster.run_fta("class", "define", "single", "pool-0")
+    cluster.write_file("/data/empty", b"")
+    cluster.run_fta("class", "set", "/data", "single")
+    return write_archived_files(cluster, "/data", [size] * 2)
 
 
 def check_repacks_finish(cluster, names, contents):
@@ -83,12 +91,9 @@ def test_full_buffer_leaves_space_to_repack_large_files(cluster):
     check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
 
 
-@pytest.mark.settings(buffer_capacity_bytes="1MB", buffer_nodes=2, reclaim_deadline_s=10, catalog_members=1)
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
 def test_buffer_that_fills_while_a_library_is_down_leaves_space_to_repack(cluster):
-    cluster.run_fta("class", "define", "single", "pool-0")
-    cluster.write_file("/data/empty", b"")
-    cluster.run_fta("class", "set", "/data", "single")
-    contents = write_archived_files(cluster, "/data", [200_000] * 2)
+    contents = write_single_copy_files(cluster, 200_000)
     set_library_up(cluster, 1, False)
     cluster.write_file("/unarchived", bytes(50_000))
     wait_until(lambda: max(get_gauges(cluster, "ingest_available_bytes")) < 850_000, description="the headroom")
@@ -96,13 +101,48 @@ def test_buffer_that_fills_while_a_library_is_down_leaves_space_to_repack(cluste
     check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
 
 
-@known_bugs.expect_failure("X81: a buffer full of unarchived files has no space to repack a file above 40% of a node")
+@pytest.mark.settings(**SMALL_NODES)
+@pytest.mark.parametrize("size", [pytest.param(200_000, marks=pytest.mark.settings(buffer_nodes=2)),
+                                  pytest.param(500_000, marks=pytest.mark.settings(buffer_nodes=3))])
+def test_buffer_that_fills_without_a_leader_leaves_space_to_repack(cluster, size):
+    contents = write_single_copy_files(cluster, size)
+    schedulers = cluster.get_node_names("scheduler")
+    cluster.kill(*schedulers)
+    cluster.fill_buffer(bytes(50_000))
+    cluster.start(*schedulers)
+    set_library_up(cluster, 0, True)
+    check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
+
+
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
+def test_restarted_nodes_get_the_headroom_while_there_is_nothing_to_reclaim(cluster):
+    write_single_copy_files(cluster, 200_000)
+    cluster.run_fta("drive", "down", "--all")
+    names = cluster.get_node_names("buffer")
+    cluster.kill(*names)
+    cluster.start(*names)
+    cluster.wait_until_healthy(*names)
+    wait_until(lambda: cluster.put("/unarchived", bytes(50_000)).ok)
+    wait_until(lambda: get_gauges(cluster, "ingest_available_bytes") == [680_000] * 2, TIMEOUT_S, "the headroom")
+
+
 @pytest.mark.settings(**ONE_POOL, tapes=2, tape_capacity_bytes=1_010_000, buffer_capacity_bytes="1MB",
                       buffer_nodes=2, reclaim_deadline_s=10)
 def test_full_buffer_leaves_space_to_repack_files_of_half_a_node(cluster):
     contents = write_archived_files(cluster, "/data", [500_000] * 2)
+    cluster.write_file("/unarchived", bytes(50_000))
+    wait_until(lambda: min(get_gauges(cluster, "ingest_available_bytes")) == 380_000, description="the headroom")
     cluster.fill_buffer(bytes(50_000))
     cluster.run_fta("drive", "up", "--all")
+    check_reclaim(cluster, contents, ["/data/0"], 10)
+
+
+@known_bugs.expect_failure("X81: a file is not repacked while no node can hold it beside one unarchived file")
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
+def test_large_unarchived_file_leaves_space_to_repack(cluster):
+    contents = write_single_copy_files(cluster, 500_000)
+    set_library_up(cluster, 1, False)
+    cluster.write_file("/unarchived", bytes(600_000))
     with known_bugs.check_promise():
         check_reclaim(cluster, contents, ["/data/0"], 10)
 
@@ -115,12 +155,17 @@ def test_pool_with_only_unused_tape_ends_is_reclaimed(cluster):
         check_reclaim(cluster, contents, ["/data/0"], 10)
 
 
-@known_bugs.expect_failure("X12: in a full pool, sole copies behind an unreadable label wait for `fta tape add`")
+@pytest.mark.parametrize("has_spare_tape", [True, pytest.param(False, marks=known_bugs.expect_failure(
+    "X12: without a spare tape, sole copies behind an unreadable label wait for `fta tape add`"))])
 @pytest.mark.settings(**ONE_POOL, tapes=1, tape_capacity_bytes="2MB", buffer_capacity_bytes="1MB",
                       reclaim_deadline_s=10)
-def test_full_pool_reclaims_a_tape_with_sole_copies_and_an_unreadable_label(cluster):
+def test_full_pool_reclaims_a_tape_with_sole_copies_and_an_unreadable_label(cluster, has_spare_tape):
+    if has_spare_tape:
+        cluster.run_fta("tape", "add", "--library", "library-0", "--count", "1")
     contents = write_archived_files(cluster, "/data", [300_000] * 6)
+    cluster.write_file("/unarchived", bytes(300_000))
     (tape,) = list_used_tapes(cluster)
+    wait_until(lambda: get_tape_column(cluster, tape, "is_full"))
     flip_bit(cluster, tape, 20)
     cluster.query_catalog("UPDATE tapes SET verified_at_s = 0")
     wait_until(lambda: get_tape_column(cluster, tape, "has_salvageable_data"), description="the report of the label")
