@@ -17,6 +17,25 @@ def test_repairs_leave_space_for_one_repack_if_any_fits(catalog, spare_bytes, ex
     assert [len(catalog.claim(mount, max_file_count=1)["jobs"]) for _ in range(2)] == expected_job_counts
 
 
+def test_foreign_scratch_tape_is_no_space_for_repairs(catalog):
+    file_ids = archive_files(catalog, [(1, 4), (1, 4)])
+    catalog.query("SELECT start_repack(1)")
+    catalog.query("UPDATE tapes SET capacity_bytes = 500 WHERE tape_id = 2")  # Tape 1 holds 420.
+    catalog.require("report_foreign_cartridge", tape_id=3, generation=1, is_foreign=True)
+    assert catalog.get_value("SELECT get_repair_space(1, %s, 1::smallint, 200)", file_ids[0]) == 80
+
+
+def test_foreign_scratch_tape_is_no_space_for_new_files(catalog):
+    for tape_id in (1, 2, 3):
+        catalog.require("report_foreign_cartridge", tape_id=tape_id, generation=1, is_foreign=True)
+    catalog.put("/f")
+    assert catalog.get_value("SELECT get_max_free_bytes(1)") == 0
+    assert catalog.require("explain_file", path="/f")[0]["code"] == "no_tape"
+    catalog.require("report_foreign_cartridge", tape_id=3, generation=1, is_foreign=False)
+    assert catalog.get_value("SELECT array_agg(state ORDER BY tape_id) FROM tape_states WHERE pool_id = 1") == [
+        "lost", "lost", "scratch"]
+
+
 @pytest.mark.parametrize("tape_id, tape_name", [(1, "L0-000001"), (4, "L1-000001")])
 def test_repack_reads_the_copy_with_the_earliest_deadline(catalog, tape_id, tape_name):
     archive_files(catalog, [(1, 4), (1, 4)])

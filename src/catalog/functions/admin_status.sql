@@ -13,7 +13,7 @@ RETURN (tape).is_scratch AND (tape).dead_bytes + (tape).detached_bytes = 0 AND (
 
 CREATE VIEW tape_states AS
 SELECT tapes.*, CASE WHEN is_retirement_complete THEN 'retired' WHEN is_retired THEN 'retiring'
-                     WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL THEN 'lost'
+                     WHEN is_disabled THEN 'disabled' WHEN intact_length IS NOT NULL OR is_foreign THEN 'lost'
                      WHEN is_repacking OR is_repack_requested THEN 'repacking' WHEN is_scratch THEN 'scratch'
                      WHEN is_full THEN 'full' ELSE 'filling' END state
 FROM tapes WHERE NOT is_removed;

@@ -42,12 +42,14 @@ DECLARE
 BEGIN
   IF tape.intact_length IS NULL OR tape.is_disabled OR is_tape_disputed(tape.tape_id) THEN RETURN; END IF;
   IF tape.is_repacking
-     AND EXISTS (SELECT FROM tapes WHERE pool_id = tape.pool_id AND is_scratch AND NOT (is_disabled OR is_retired)) THEN
+     AND EXISTS (SELECT FROM tapes
+                 WHERE pool_id = tape.pool_id AND is_scratch AND NOT (is_disabled OR is_retired OR is_foreign)) THEN
     RETURN;
   END IF;
   needs_replica := tape.has_salvageable_data
                    AND EXISTS (SELECT FROM tapes
-                               WHERE pool_id = tape.pool_id AND NOT (is_full OR is_repacking OR is_disabled));
+                               WHERE pool_id = tape.pool_id
+                                     AND NOT (is_full OR is_repacking OR is_disabled OR is_foreign));
   IF tape.has_salvageable_data AND NOT needs_replica THEN
     -- A read-back from before the loss can be years old, so it does not count.
     WITH marked AS (

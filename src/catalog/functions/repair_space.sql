@@ -20,7 +20,7 @@ DECLARE
   source_id int := (SELECT tape_id FROM segments WHERE file_id = id AND copy_number = copy);
 BEGIN
   -- Concurrent claims would each take the same space. Waiting for the lock could deadlock with the end of a mount.
-  IF (SELECT count(*) FROM tapes WHERE pool_id = pool AND is_scratch AND NOT (is_disabled OR is_retired))
+  IF (SELECT count(*) FROM tapes WHERE pool_id = pool AND is_scratch AND NOT (is_disabled OR is_retired OR is_foreign))
      < ample_scratch_count
      AND NOT pg_try_advisory_xact_lock(repair_lock_class, pool) THEN
     RETURN 0;
@@ -35,7 +35,7 @@ BEGIN
       GROUP BY 1
     ), spaces AS MATERIALIZED (
       SELECT tape_id, capacity_bytes, is_repacking, detached_bytes, dead_bytes,
-             CASE WHEN is_repacking OR is_full THEN 0 ELSE capacity_bytes - end_position END free_bytes,
+             CASE WHEN is_repacking OR is_full OR is_foreign THEN 0 ELSE capacity_bytes - end_position END free_bytes,
              end_position::float8 * live_bytes / greatest(1, live_bytes + dead_bytes) live_length,
              coalesce((SELECT byte_count FROM claims WHERE tape_id = tapes.tape_id), 0) claimed_bytes
       FROM tapes WHERE pool_id = pool AND NOT (is_disabled OR is_tape_disputed(tape_id))
