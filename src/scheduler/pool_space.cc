@@ -14,6 +14,12 @@ int64_t round_to_large_files(const PoolSpace& space, const TapeState& tape, int6
   return byte_count - byte_count % get_framed_bytes(space.large_file_bytes);
 }
 
+void update_largest_two(std::array<int64_t, 2>& largest_bytes, int64_t byte_count) {
+  auto& [first_bytes, second_bytes] = largest_bytes;
+  second_bytes = std::clamp(byte_count, second_bytes, first_bytes);
+  first_bytes = std::max(first_bytes, byte_count);
+}
+
 }  // namespace
 
 int64_t get_framed_bytes(int64_t file_bytes) { return file_bytes + file_bytes / 1000 + 1000; }
@@ -28,6 +34,7 @@ bool lacks_large_tape(const PoolState& pool, const PoolSpace& space) {
     return tape->is_appendable() &&
            tape->get_free_bytes() >=
                std::min(get_framed_bytes(pool.ingest_queue.max_file_bytes), space.largest_free_bytes[0]) &&
+           get_repack_target_bytes(*tape) <= space.free_bytes - space.reserved_bytes &&
            get_large_file_space(space, *tape) <= std::max<int64_t>(0, space.unreserved_large_file_bytes);
   });
 }
@@ -46,6 +53,7 @@ int64_t get_repack_target_bytes(const TapeState& tape) {
 
 PoolSpace measure_pool_space(const PoolState& pool) {
   PoolSpace space;
+  std::array<int64_t, 2> largest_scratch_bytes{};
   int64_t total_bytes = 0;
   int64_t returning_bytes = 0;  // The capacity that the running repacks will free.
   int64_t retiring_bytes = 0;   // What the retired tapes whose repack has not started will need.
@@ -72,20 +80,23 @@ PoolSpace measure_pool_space(const PoolState& pool) {
     const int64_t free_bytes = get_repack_target_bytes(*tape);
     space.free_bytes += free_bytes;
     space.partial_count += free_bytes > 0 && !tape->is_scratch;
-    auto& [first_bytes, second_bytes] = space.largest_free_bytes;
-    second_bytes = std::clamp(free_bytes, second_bytes, first_bytes);
-    first_bytes = std::max(first_bytes, free_bytes);
+    update_largest_two(space.largest_free_bytes, free_bytes);
     if (!tape->is_scratch || (tape->has_mount() && tape->drive->mount->kind == MountKind::write)) continue;
     ++space.scratch_count;
-    space.max_scratch_bytes = std::max(space.max_scratch_bytes, tape->capacity_bytes);
+    update_largest_two(largest_scratch_bytes, tape->capacity_bytes);
   }
   const int64_t tape_bytes = std::max<int64_t>(1, space.max_capacity_bytes);
   const int64_t unused_end_bytes = space.repacking_bytes / tape_bytes * space.max_file_bytes;
   const int64_t needed_count = (space.repacking_bytes + unused_end_bytes + tape_bytes - 1) / tape_bytes;
   const int64_t tape_count = space.tape_count;
   space.spare_count = tape_count < 2 ? 0 : std::max(1 + tape_count / kTapesPerSpare, needed_count);
+  space.has_oversize_tape = tape_count >= 2 && 2 * space.max_capacity_bytes > total_bytes;
+  space.max_scratch_bytes =
+      largest_scratch_bytes[space.has_oversize_tape && largest_scratch_bytes[0] == space.max_capacity_bytes];
   const auto get_reserved_bytes = [&](int64_t pool_bytes) {
-    const int64_t next_repack_bytes = std::min(space.max_capacity_bytes, pool_bytes - space.max_capacity_bytes);
+    // The largest tape's own free bytes cannot take its files, so the reserve is its capacity even if that exceeds
+    // the others' total. No reserve can make a sole tape repackable.
+    const int64_t next_repack_bytes = pool_bytes > space.max_capacity_bytes ? space.max_capacity_bytes : 0;
     return space.repacking_bytes + space.evacuating_bytes + retiring_bytes + pool.migration_bytes +
            std::max<int64_t>(0, next_repack_bytes - returning_bytes);
   };

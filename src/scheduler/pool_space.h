@@ -13,8 +13,9 @@ struct PoolSpace {
   int spare_count = 0;      // How many scratch tapes only repack may take.
   int repacking_count = 0;  // Without those that only lost files keep from finishing.
   int64_t max_capacity_bytes = 0;
-  int64_t max_scratch_bytes = 0;
-  int64_t free_bytes = 0;                       // Without the tapes that have an ingest mount.
+  bool has_oversize_tape = false;  // One tape exceeds all the others together, so ingest can never fill it.
+  int64_t max_scratch_bytes = 0;   // Without that tape.
+  int64_t free_bytes = 0;          // Without the tapes that have an ingest mount.
   std::array<int64_t, 2> largest_free_bytes{};  // Of one tape, in descending order.
   int64_t max_file_bytes = 0;
   int64_t max_live_file_bytes = 0;  // Like max_file_bytes, of the tapes that have live files.

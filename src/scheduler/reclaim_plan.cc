@@ -135,6 +135,11 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     if (space.tape_count == 0 && pool.ingest_queue.job_count == 0) continue;  // All its tapes are retired.
     plan.alarms.push_back(fmt::format("pool {} has no scratch tape for new files ({} held back for repack)", pool.name,
                                       space.scratch_count));
+    if (space.has_oversize_tape) {
+      plan.alarms.back() +=
+          fmt::format("; its largest tape could not be repacked once full, so add a second tape of {} bytes",
+                      space.max_capacity_bytes);
+    }
   }
   const std::vector<ReclaimTask> tasks = forecast_reclaim(state, starter.get_spaces());
   plan.guarantee = ReclaimGuarantee(state, tasks);

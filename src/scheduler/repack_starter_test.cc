@@ -135,5 +135,21 @@ TEST_F(ReclaimProgressTest, IngestLeavesASpareTapeThatHoldsTheLargestFile) {
   EXPECT_THAT(alarms, IsEmpty());
 }
 
+TEST_F(ReclaimProgressTest, IngestLeavesSpaceToRepackATapeThatExceedsAllOthersTogether) {
+  add_drives(1);
+  catalog::TapeInfo& large_tape = add_written_tape(0.25);
+  for (int index = 0; index < 3; ++index) add_scratch_tapes(1).capacity_bytes /= 10;
+  add_queue(QueueKind::archive, 1, "", 1, 100);
+  EXPECT_THAT(decide_tapes(MountKind::write), IsEmpty());
+  EXPECT_THAT(alarms, ElementsAre(HasSubstr(fmt::format("second tape of {} bytes", large_tape.capacity_bytes))));
+  large_tape.live_bytes = large_tape.end_position = large_tape.live_file_count = 0;
+  large_tape.is_scratch = true;
+  EXPECT_THAT(decide_tapes(MountKind::write), ElementsAre(TapeId{2}));
+  EXPECT_THAT(alarms, IsEmpty());
+  view.queues[0].min_file_bytes = view.queues[0].max_file_bytes = large_tape.capacity_bytes / 5;
+  EXPECT_THAT(decide_tapes(MountKind::write), IsEmpty());
+  EXPECT_THAT(alarms, ElementsAre(HasSubstr("no tape for new files of")));
+}
+
 }  // namespace
 }  // namespace fta::scheduler

@@ -1,9 +1,13 @@
 """A file or a tape that is much larger than the others."""
 
+import random
+
 import pytest
 
 import known_bugs
 from harness import wait_until
+from test_reclaim_deadline import check_reclaim
+from test_tape_recovery import wait_until_no_mount
 
 pytestmark = pytest.mark.settings(catalog_members=1, tape_copies=1, libraries=1, tape_servers=1, drives=1)
 
@@ -32,3 +36,19 @@ def test_large_tape_takes_the_files_of_a_full_pool(cluster):
     cluster.run_fta("tape", "add", "--library", "library-0", "--count", "1", "--capacity", "200MB")
     with known_bugs.check_promise():
         cluster.wait_until_archived(paths, 8)
+
+
+@pytest.mark.settings(tapes=3, tape_capacity_bytes="400kB", reclaim_deadline_s=10)
+def test_pool_with_one_large_tape_archives_only_what_it_can_reclaim(cluster):
+    add_large_tape = ["tape", "add", "--library", "library-0", "--count", "1", "--capacity", "20MB"]
+    cluster.run_fta(*add_large_tape)
+    contents = {f"/{index}": random.randbytes(300_000) for index in range(6)}
+    for path, content in contents.items():
+        cluster.write_file(path, content)
+    cluster.wait_until_archived(list(contents)[:3])
+    wait_until_no_mount(cluster)
+    check_reclaim(cluster, contents, ["/0"], 40)
+    wait_until(lambda: cluster.list_alarm_sources("add a second tape of 20000000 bytes"))
+    cluster.run_fta(*add_large_tape)
+    cluster.wait_until_archived(list(contents))
+    check_reclaim(cluster, contents, ["/4"], 40)
