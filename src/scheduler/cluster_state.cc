@@ -187,6 +187,9 @@ void ClusterState::apply_tape(const catalog::TapeInfo& info, double rate_weight)
     pool.write_times.nominal_s += model.get_transfer_s(info.end_position - tape.end_position);
   }
   if (is_new || has_reclaim_progressed(tape, info)) tape.progressed_at_s = now_s;
+  if (!is_new && info.retry_at_s && info.retry_at_s != tape.retry_at_s) tape.failed_at_s = now_s;
+  if (!is_new && info.end_position > tape.end_position) pool.written_at_s = now_s;
+  repack_request_count += info.is_repack_requested && !tape.is_repack_requested;
   static_cast<catalog::TapeInfo&>(tape) = info;
   // During a rolling upgrade the catalog can lack the service times. No grace period ends until it has them.
   if (uptime_s == 0 && tape.last_purge_at_s) tape.last_purge_uptime_s = 0;

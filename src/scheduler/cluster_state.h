@@ -33,9 +33,10 @@ struct TapeState : catalog::TapeInfo {
   const DriveInfo* drive = nullptr;  // The drive that holds it or has its mount.
   bool is_repack_target = false;     // Its last write mount was a repack.
   MountKind last_mount_kind = MountKind::unload;
-  double used_at_s = 0;           // When it last had a mount.
-  double unrecorded_write_s = 0;  // The time that its write mount has spent on data that is not recorded yet.
-  double progressed_at_s = 0;     // When its reclaim last became due or advanced, or this leader first saw it.
+  double used_at_s = 0;               // When it last had a mount.
+  double unrecorded_write_s = 0;      // The time that its write mount has spent on data that is not recorded yet.
+  double progressed_at_s = 0;         // When its reclaim last became due or advanced, or this leader first saw it.
+  std::optional<double> failed_at_s;  // When this leader last saw one of its mounts fail.
 
   int64_t get_free_bytes() const { return capacity_bytes - end_position; }
   bool has_mount() const { return drive != nullptr && drive->mount && drive->mount->tape_id == tape_id; }
@@ -65,6 +66,7 @@ struct PoolState {
   int64_t migration_bytes = 0;    // See catalog::PoolName.
   bool is_stalled = false;        // See catalog::PoolName.
   double ingest_bytes_per_s = 0;  // Can be negative just after queued files were deleted.
+  double written_at_s = 0;        // When this leader last saw one of its tapes grow.
   WriteTimes write_times;
   std::vector<const TapeState*> tapes;
   std::set<LibraryId> library_ids;
@@ -114,6 +116,7 @@ class ClusterState {
   double now_s = 0;
   double uptime_s = 0;  // See catalog::SchedulerView.
   double purge_lag_s = 0;
+  int64_t repack_request_count = 0;  // Grows whenever a tape's is_repack_requested is set.
   BufferState buffer;
   int usable_drive_count = 0;
   double user_drive_count = 0;  // The average number of drives that ingest and users' recalls hold.

@@ -143,6 +143,39 @@ TEST_F(GracePeriodTest, FurtherWriteMountEndsItOnlyForALongQueue) {
   EXPECT_THAT(decide_tapes(MountKind::write), Not(IsEmpty()));
 }
 
+TEST_F(GracePeriodTest, WriteFailuresOfAPastOutageDoNotEndIt) {
+  add_drives(1);
+  catalog::TapeInfo& failed_tape = add_scratch_tapes(1);
+  failed_tape.write_failure_count = 8;
+  failed_tape.retry_at_s = view.now_s - 900;
+  for (int index = 0; index < 2; ++index) add_emptied_tape();
+  add_queue(catalog::QueueKind::archive, 1, "", 1);
+  ClusterState state(settings);
+  const auto decide_write_tape = [&] {
+    view.now_s += 1;
+    state.apply_view(view);
+    view.is_snapshot = false;
+    return Policy().decide_mounts(state).mounts.at(0).tape_id;
+  };
+  catalog::TapeInfo& full_tape = add_written_tape(0.9);
+  full_tape.is_full = true;
+  EXPECT_EQ(decide_write_tape(), failed_tape.tape_id);
+  failed_tape.retry_at_s = view.now_s;  // It fails again.
+  EXPECT_EQ(decide_write_tape(), TapeId{2});
+  full_tape.end_position += 1000;  // The pool can be written again.
+  EXPECT_EQ(decide_write_tape(), failed_tape.tape_id);
+}
+
+TEST_F(GracePeriodTest, WritesWaitOnlyBrieflyForTheRetryOfAnotherTape) {
+  add_drives(1);
+  add_scratch_tapes(1).retry_at_s = view.now_s + 1;
+  for (int index = 0; index < 2; ++index) add_emptied_tape();
+  QueueSummary& queue = add_queue(catalog::QueueKind::archive, 1, "", 1);
+  EXPECT_THAT(decide_tapes(MountKind::write), IsEmpty());
+  queue.oldest_at_s -= 3600;
+  EXPECT_THAT(decide_tapes(MountKind::write), ElementsAre(TapeId{2}));
+}
+
 TEST_F(GracePeriodTest, WriteDecisionCarriesItsPreconditions) {
   add_drives(1);
   add_scratch_tapes(20);

@@ -144,7 +144,9 @@ void stop_obsolete_mounts(const ClusterState& state, const ReclaimPlan& plan, ca
 
 catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
   catalog::ApplyDecisions decisions;
-  if (!planned_at_s_ || std::abs(state.now_s - *planned_at_s_) >= plan_.lifetime_s) {
+  if (!planned_at_s_ || std::abs(state.now_s - *planned_at_s_) >= plan_.lifetime_s ||
+      planned_request_count_ != state.repack_request_count) {
+    planned_request_count_ = state.repack_request_count;
     planned_at_s_ = state.now_s;
     plan_ = plan_reclaim(state);
     decisions.repack_tape_ids = plan_.repack_tape_ids;

@@ -29,6 +29,7 @@ class Policy {
   StalledPoolDetector stalled_pool_detector_;
   std::vector<PoolId> stalled_pool_ids_;
   std::optional<double> planned_at_s_;
+  int64_t planned_request_count_ = 0;  // ClusterState::repack_request_count at planned_at_s_.
   double balanced_at_s_ = 0;
   std::unordered_map<TapeId, double> rerouted_at_s_;
   std::unordered_map<TapeId, double> unloaded_at_s_;

@@ -47,6 +47,22 @@ TEST_F(ReclaimProgressTest, RequestedRepacksShareOneSpareTapeInTurn) {
   EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(due_tape_id));
 }
 
+TEST_F(ReclaimProgressTest, RequestedRepackDoesNotWaitForTheCachedPlanToExpire) {
+  add_drives(1);
+  add_scratch_tapes(10);
+  catalog::TapeInfo& tape = add_written_tape();
+  ClusterState state(settings);
+  Policy policy;
+  state.apply_view(view);
+  ASSERT_THAT(policy.decide_mounts(state).repack_tape_ids, IsEmpty());
+  view.is_snapshot = false;
+  tape.is_repack_requested = true;
+  state.apply_view(view);
+  EXPECT_THAT(policy.decide_mounts(state).repack_tape_ids, ElementsAre(tape.tape_id));
+  state.apply_view(view);
+  EXPECT_THAT(policy.decide_mounts(state).repack_tape_ids, IsEmpty());
+}
+
 TEST_F(ReclaimProgressTest, RepackOfADisabledTapeLeavesASpareTape) {
   add_drives(2);
   catalog::TapeInfo& tape = add_written_tape();

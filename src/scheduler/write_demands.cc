@@ -14,17 +14,26 @@ constexpr double kMinWritePriority = 0.05;
 constexpr double kLateIngestRatio = 0.8;
 constexpr double kMinRewritePriority = 0.15;
 constexpr double kRewritesPerRead = 1.25;  // Write mounts per pool. Above 1, so that a backlog shrinks.
-// How long writes wait for a running mount or for a library's drives, rather than overwrite a tape in its grace period.
+// How long writes wait for a running mount, a retry or a library's drives, rather than overwrite a tape in its grace
+// period.
 constexpr double kMaxOutageWaitS = 600;
 constexpr double kMaxOutageWaitFraction = 0.03;  // Of reclaim_deadline_s.
 
-// A tape that has failed this often no longer keeps writes from the tapes in their grace period.
 constexpr int64_t kMaxFailureCount = 8;
 
 // The evidence that a write mount of `tape` would fail.
 int64_t count_failures(const ClusterState& state, const TapeState& tape) {
   const bool may_be_locked = tape.drive == nullptr && state.locked_tape_ids.contains(tape.tape_id);
   return may_be_locked + std::max<int64_t>(tape.write_failure_count, std::ssize(tape.failed_drive_ids));
+}
+
+// True if `tape` no longer keeps `queue` from the tapes in their grace period. Its failures can stem from an outage
+// that has ended, so the last one must follow both the queue's oldest job and the pool's last successful write.
+bool is_failing(const ClusterState& state, const TapeState& tape, const QueueSummary& queue) {
+  if (!tape.failed_at_s || count_failures(state, tape) < kMaxFailureCount) return false;
+  const double age_s = state.get_age_s(*tape.failed_at_s);
+  return age_s <= state.get_age_s(queue.oldest_at_s) &&
+         age_s <= state.get_age_s(state.pools.at(tape.pool_id).written_at_s);
 }
 
 bool has_space(const TapeState& tape, int64_t file_bytes) {
@@ -35,9 +44,14 @@ double get_overwrite_timeout_s(const ClusterState& state) {
   return std::min(kMaxOutageWaitS, kMaxOutageWaitFraction * state.settings.reclaim_deadline_s);
 }
 
-// True if only an unload, an erase or a recent outage of its library keeps `tape` from being mounted.
-bool is_available_soon(const ClusterState& state, const TapeState& tape) {
+// True if only an unload, an erase, a retry that `queue` can wait for, or a recent outage of its library keeps `tape`
+// from being mounted.
+bool is_available_soon(const ClusterState& state, const TapeState& tape, const QueueSummary& queue) {
   if (state.count_usable_drives(tape.library_id) > 0) {
+    if (tape.retry_at_s && (*tape.retry_at_s > state.now_s || tape.has_mount())) {
+      const double delay_s = std::max(0.0, *tape.retry_at_s - state.now_s);
+      return state.get_age_s(queue.oldest_at_s) + delay_s < get_overwrite_timeout_s(state);
+    }
     return tape.has_mount() && !tape.failed_drive_id &&
            (tape.drive->mount->kind == MountKind::unload || tape.drive->mount->kind == MountKind::erase);
   }
@@ -151,8 +165,7 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
 
   const auto is_suitable = [&](const TapeState* tape) {
     return has_space(*tape, queue.max_file_bytes) && can_repack_after_write(state, *tape, 2, is_repack) &&
-           (tape->is_scratch || !state.recall_queues.contains(tape->tape_id)) &&
-           count_failures(state, *tape) < kMaxFailureCount;
+           (tape->is_scratch || !state.recall_queues.contains(tape->tape_id)) && !is_failing(state, *tape, queue);
   };
   int64_t unreserved_bytes = space.free_bytes - space.reserved_bytes;
   int64_t large_file_bytes = std::max<int64_t>(0, space.unreserved_large_file_bytes);
@@ -203,7 +216,7 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
     return tape->is_appendable() && is_suitable(tape) && !is_in_grace_period(tape);
   };
   const auto is_alternative_soon = [&](const TapeState* tape) {
-    return is_available_soon(state, *tape) && is_alternative(tape);
+    return is_available_soon(state, *tape, queue) && is_alternative(tape);
   };
   const auto has_sufficient_mount = [&](const TapeState* tape) {
     return tape->has_mount() && tape->drive->mount->kind == MountKind::write &&
