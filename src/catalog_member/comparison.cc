@@ -186,10 +186,9 @@ class ComparisonPass {
 
   Status compare_locked_relations(MemberPair& members) {
     if (locked_relations_.empty() || extensions_.pageinspect.empty()) return {};
-    const int64_t redo_lsn = FTA_TRY(write_restartpoints(members));  // Its failure, as on a full disk, is no damage.
+    const int64_t redo_lsn = std::ranges::min(FTA_TRY(members.query_both(write_restartpoint)));
     return run_check(members, "locked relations", [&](bool) -> Status {
       for (const auto& [oid, relation] : locked_relations_) {
-        if (relation.kind == RelationKind::sequence) continue;  // A primary's page differs from its WAL record.
         const std::set<int64_t> blocks = FTA_TRY(compare_relation_files(members, relation, redo_lsn, extensions_));
         if (blocks.empty()) continue;
         result_.difference.relations[relation.name] = {.is_index = true,  // Its items are pages.

@@ -9,12 +9,17 @@
 
 namespace fta::catalog_member {
 
-// Writes a restartpoint on each member. Returns an LSN up to which every change is in the files of both.
-Result<int64_t> write_restartpoints(MemberPair& members);
+// Returns an LSN up to which every change is in the member's files. Its failure, as on a full disk, is never `corrupt`.
+Result<int64_t> write_restartpoint(Session& session);
 
-// Returns the blocks of a locked table or index that differ although neither member has changed them after `redo_lsn`,
-// the result of write_restartpoints. Replay restores any other block from a full-page image.
+// Returns the blocks of a locked relation that differ although neither member has changed them after `redo_lsn`,
+// the lower of their results of write_restartpoint. Replay restores any other block from a full-page image.
 Result<std::set<int64_t>> compare_relation_files(MemberPair& members, const Relation& relation, int64_t redo_lsn,
                                                  const ExtensionSchemas& extensions);
+
+// Fails with `corrupt` if a block of the locked `table` is all-visible only in the file of its visibility map, although
+// neither page has changed after `redo_lsn`. An index-only scan would return its deleted rows.
+Status check_visibility_file(Session& session, const Relation& table, int64_t redo_lsn,
+                             const ExtensionSchemas& extensions);
 
 }  // namespace fta::catalog_member

@@ -61,9 +61,18 @@ constexpr const char* kTablePageHashSql =
     "(SELECT bit_xor(hash_record_extended(ROW(lp, t_xmin, t_xmax, t_data), 0)) "
     "FROM {}.heap_page_items(page) WHERE lp_len > 0)";
 
+// The value of kSequenceItemsSql. The row starts with last_value and log_cnt, as little-endian integers of 8 bytes.
+constexpr const char* kSequencePageHashSql = R"(
+  (SELECT hash_numeric_extended(sum(value::numeric * CASE start WHEN 0 THEN 1 ELSE seqincrement END),
+                                max(get_byte(t_data, 16)))
+   FROM {}.heap_page_items(page), pg_sequence, generate_series(0, 8, 8) start,
+        LATERAL (SELECT bit_or(get_byte(t_data, start + index)::bigint << 8 * index)
+                 FROM generate_series(0, 7) index) field(value)
+   WHERE seqrelid = {}))";
+
 constexpr const char* kFilePagesSql = R"(
   SELECT block, least(({pageinspect}.page_header(page)).lsn, '7FFFFFFF/0') - '0/0' AS lsn,
-         coalesce(CASE WHEN pd_upper > 0 THEN {hash} END, 0) AS hash
+         coalesce(CASE WHEN pd_upper > 0 THEN {hash} END, 0) AS hash, get_byte(page, 10) & 4 > 0 AS is_all_visible
   FROM pg_read_binary_file('{path}', {offset}, {byte_count}, true) content,
        generate_series({start}::bigint, {start} + length(content) / {page_bytes} - 1) block,
        substr(content, (block - {start})::int * {page_bytes} + 1, {page_bytes}) page,
@@ -119,8 +128,10 @@ std::string make_file_page_query(const Relation& relation, BlockRange range, con
   using page_guard::kPageBytes;
   const int64_t file_index = range.start / kMaxFilePageCount;
   const std::string path = relation.locked_file_path + (file_index == 0 ? "" : fmt::format(".{}", file_index));
-  const std::string hash =
-      relation.kind == RelationKind::index ? kIndexPageHashSql : fmt::format(kTablePageHashSql, extensions.pageinspect);
+  std::string hash = kIndexPageHashSql;
+  if (relation.kind == RelationKind::table) hash = fmt::format(kTablePageHashSql, extensions.pageinspect);
+  if (relation.kind == RelationKind::sequence)
+    hash = fmt::format(kSequencePageHashSql, extensions.pageinspect, relation.oid);
   return fmt::format(kFilePagesSql, fmt::arg("pageinspect", extensions.pageinspect), fmt::arg("hash", hash),
                      fmt::arg("path", path), fmt::arg("offset", range.start % kMaxFilePageCount * kPageBytes),
                      fmt::arg("byte_count", (range.end - range.start) * kPageBytes), fmt::arg("start", range.start),

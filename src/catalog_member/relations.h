@@ -47,8 +47,8 @@ Result<bool> has_locked_relations(Session& session);
 // value of a sequence, or an index page. Intact members have equal items at equal WAL positions.
 std::string make_item_query(const Relation& relation, BlockRange range, const ExtensionSchemas& extensions);
 
-// Returns a query for the `block`, `lsn` and `hash` of each page of `range` in the file of a locked table or index.
-// `hash` is 0 for a page without items. Precondition: `range` does not cross a multiple of 1 GiB.
+// Returns a query for the `block`, `lsn`, `hash` and `is_all_visible` of each page of `range` in the file of a locked
+// relation. `hash` is 0 for a page without items. Precondition: `range` does not cross a multiple of 1 GiB.
 std::string make_file_page_query(const Relation& relation, BlockRange range, const ExtensionSchemas& extensions);
 
 // Returns a query for the `hash` of each of the first `block_count` pages of several indexes.

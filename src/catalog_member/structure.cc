@@ -1,6 +1,7 @@
 // check_member_structure: the checks that need no second member. Each query returns a description of damage, or no row.
 #include <algorithm>
 
+#include "catalog_member/file_comparison.h"
 #include "catalog_member/pass.h"
 #include "catalog_member/transaction_statuses.h"
 
@@ -137,6 +138,19 @@ Status check_index(Session& session, const Relation& index, const IndexDefinitio
                    timeout_s);
 }
 
+// The comparison covers the other files of a locked table.
+Status check_locked_visibility_maps(Session& session, const ExtensionSchemas& extensions) {
+  if (extensions.pageinspect.empty() || !FTA_TRY(has_locked_relations(session))) return {};
+  const int64_t redo_lsn = FTA_TRY(write_restartpoint(session));
+  for (const Relation& relation : FTA_TRY(list_all_relations(session))) {
+    if (relation.kind != RelationKind::table || relation.locked_file_path.empty()) continue;
+    if (const Status status = check_visibility_file(session, relation, redo_lsn, extensions); !status) {
+      return make_error(status.error().code, "{}: {}", relation.name, status.error().message);
+    }
+  }
+  return {};
+}
+
 Status check_relations(const ConnectionParameters& member, const PassOptions& options, const std::stop_token& stop) {
   std::vector<Session> sessions;
   while (std::ssize(sessions) < options.thread_count) sessions.emplace_back(member, stop);
@@ -148,7 +162,7 @@ Status check_relations(const ConnectionParameters& member, const PassOptions& op
     }
     extensions = FTA_TRY(find_extensions(sessions.at(0)));
     relations = FTA_TRY(list_relations(sessions.at(0)));
-    return {};
+    return check_locked_visibility_maps(sessions.at(0), extensions);
   }));
   // After a failure each index reads its own definition, so that the error names it.
   const Result<IndexDefinitions> definitions = list_index_definitions(sessions.at(0), relations);

@@ -121,12 +121,32 @@ def test_sole_copy_leads_after_a_crash_under_an_exclusive_lock(make_cluster):
     assert cluster.read_file("/file") == b"content"
 
 
-@pytest.mark.parametrize("relation, damage", [("locked", "stale"), ("locked_pkey", "truncated")])
-def test_damage_to_a_relation_that_a_crash_left_locked_is_found_before_a_promotion(catalog, relation, damage):
-    def freeze_table():
+def freeze_locked_table(member):
+    def is_frozen_after_vacuum():
         member.query("VACUUM FREEZE public.locked")
         return member.query("SELECT bool_and(all_frozen) FROM amcheck.pg_visibility_map('public.locked')")[0][0]
+    wait_until(is_frozen_after_vacuum)
 
+
+def crash_under_lock(catalog, sql):
+    with contextlib.closing(catalog.connect_to_catalog()) as connection:
+        connection.cursor().execute(f"BEGIN; {sql}")
+        catalog.insert_rows(1)  # Flushes the record of the lock.
+        for standby in catalog.get_roles()[1:]:
+            catalog.wait_for_replay(standby)
+        catalog.kill_all()
+
+
+def start_until_verdict(catalog, name):
+    """Starts all members, and returns the first verdict on `name`."""
+    log_length = len(catalog.read_log(name))
+    catalog.start(*MEMBERS)
+    return wait_until(lambda: re.search("verified this copy|(is damaged|it differs).*",
+                                        catalog.read_log(name)[log_length:]), description="the first verdict")[0]
+
+
+@pytest.mark.parametrize("relation, damage", [("locked", "stale"), ("locked_pkey", "truncated")])
+def test_damage_to_a_relation_that_a_crash_left_locked_is_found_before_a_promotion(catalog, relation, damage):
     wait_until_independent(catalog)
     name, member = catalog.wait_for_leader("catalog"), catalog.get_member()
     catalog.query_catalog("CREATE TABLE public.locked (id int PRIMARY KEY) WITH (autovacuum_enabled = off)")
@@ -135,23 +155,34 @@ def test_damage_to_a_relation_that_a_crash_left_locked_is_found_before_a_promoti
     page = Page(member.find_relation_path(f"public.{relation}"), 1)
     stale_content = page.read()
     catalog.query_catalog("INSERT INTO public.locked VALUES (0)")
-    wait_until(freeze_table)  # Otherwise a hint bit of the next primary would replace the damaged page.
+    freeze_locked_table(member)  # Otherwise a hint bit of the next primary would replace the damaged page.
     member.query("CHECKPOINT")
-    with contextlib.closing(catalog.connect_to_catalog()) as connection:
-        connection.cursor().execute("BEGIN; LOCK TABLE public.locked")
-        catalog.insert_rows(1)  # Flushes the record of the lock.
-        for standby in set(MEMBERS) - {name}:
-            catalog.wait_for_replay(standby)
-        catalog.kill_all()
+    crash_under_lock(catalog, "LOCK TABLE public.locked")
     if damage == "truncated":
         page.truncate_file()
     else:
         page.write(stale_content)
-    log_length = len(catalog.read_log(name))
-    catalog.start(*MEMBERS)
-    verdict = wait_until(lambda: re.search("verified this copy|(is damaged|it differs).*",
-                                           catalog.read_log(name)[log_length:]), description="the first verdict")
-    assert "public.locked" in verdict[0]
+    assert "public.locked" in start_until_verdict(catalog, name)
     catalog.check_recovery()
     assert [catalog.get_member(name).query("SELECT count(*) FROM public.locked") for name in MEMBERS] == 3 * [[(301,)]]
+    assert list_damaged_members(catalog) == [name]
+
+
+@pytest.mark.parametrize("relation, suffix", [("public.locked", "_vm"), ("public.locked_id_seq", "")])
+def test_stale_visibility_map_or_sequence_under_a_lock_is_found_before_a_promotion(catalog, relation, suffix):
+    wait_until_independent(catalog)
+    name, member = catalog.get_roles()[1], catalog.get_member()
+    catalog.query_catalog("CREATE TABLE public.locked (id serial PRIMARY KEY) WITH (autovacuum_enabled = off)")
+    insert_sql = "INSERT INTO public.locked SELECT FROM generate_series(1, 500)"
+    catalog.query_catalog(insert_sql)
+    freeze_locked_table(member)
+    catalog.write_checkpoints(name)
+    page = Page(pathlib.Path(f"{catalog.get_member(name).find_relation_path(relation)}{suffix}"), 0)
+    stale_content = page.read()
+    catalog.query_catalog(f"DELETE FROM public.locked WHERE id = 1; {insert_sql}")
+    catalog.write_checkpoints(name)
+    crash_under_lock(catalog, "DROP TABLE public.locked")
+    page.write(stale_content)
+    assert relation in start_until_verdict(catalog, name)
+    catalog.check_recovery()
     assert list_damaged_members(catalog) == [name]
