@@ -13,8 +13,11 @@ it, and compares that with every position that it later reports as final: after 
 that cannot start. No answer, or a lower position, starts a new incarnation that has not caught up. A lower position also
 repeats the verification. Each incarnation saves `election.json` again, since that file can be old too.
 
-Comparing with the last periodic poll was rejected: a paused supervisor has seen none of the last commits. The final query and the kill
-are not atomic. WAL that is flushed between them is checked only against the files, which show a gap but not a missing end.
+Comparing with the last periodic poll was rejected: a paused supervisor has seen none of the last commits.
+
+The final query and the kill are not atomic, and a commit that was confirmed between them could be lost with the end of the WAL. Before the query, the supervisor
+now sets a flag in the page guard's memory, at which the WAL senders and the WAL receiver stop in `send`. Whatever they have sent was flushed before the query.
+SIGSTOP was rejected, because a stopped process can hold a lock that the query needs.
 
 **Cost.** One query before each restart of PostgreSQL (2 s if it hangs), and one read of the last segment after it. With three members of
 which one is down, a crash of the primary's PostgreSQL now stops commits until the third returns, as a restart of its supervisor does.

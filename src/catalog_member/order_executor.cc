@@ -9,8 +9,9 @@
 #include "catalog_member/copy_replacement.h"
 #include "catalog_member/rewind_wal.h"
 #include "catalog_member/upstream.h"
-#include "catalog_member/wal_transfer.h"
+#include "catalog_member/wal_directory.h"
 #include "common/clock.h"
+#include "common/fault_point.h"
 
 namespace fta::catalog_member {
 namespace {
@@ -139,7 +140,8 @@ Status OrderExecutor::open_server() {
 // Rule 12: only the running server knows how much WAL it has confirmed, because its files can be damaged or replaced.
 Status OrderExecutor::stop_server() {
   if (!std::exchange(can_confirm_commits_, false)) return postgresql_.kill_server();
-  const Result<WalState> wal = postgresql_.query_wal_state([] { return false; });
+  const Result<WalState> wal = postgresql_.query_final_wal_state();
+  std::ignore = FTA_INJECT_ERROR("member.before_server_kill");  // For a pause.
   Status status = postgresql_.kill_server();
   has_unchecked_stop_ = true;
   if (wal) {

@@ -400,6 +400,11 @@ Result<std::string> Postgresql::execute_sql(const std::string& sql, const catalo
   return value;
 }
 
+Result<WalState> Postgresql::query_final_wal_state() {
+  if (page_guard_) page_guard_->suspend_replication();
+  return query_wal_state([] { return false; });
+}
+
 Result<WalState> Postgresql::query_wal_state(const catalog::AbandonCheck& should_abandon) {
   const catalog::AbandonCheck is_abandoned = [&, is_overdue = catalog::make_deadline_check(kQueryTimeoutS)] {
     return should_abandon() || is_overdue();

@@ -97,6 +97,8 @@ class Postgresql {
   void shut_down() const;
 
   Result<WalState> query_wal_state(const catalog::AbandonCheck& should_abandon);
+  // The server confirms no commit after the result, even if this fails. kill_server must follow.
+  Result<WalState> query_final_wal_state();
   // With `term`, the standby confirms the commits of that term.
   Status set_upstream(const NodeConfig& upstream, std::optional<int64_t> term);
   Status clear_upstream() { return set_role_parameters({}); }

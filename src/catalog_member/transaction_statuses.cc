@@ -36,6 +36,7 @@ constexpr const char* kEndedTransactionsSql = R"(
   FROM pg_snapshot_xmin(pg_current_snapshot()) horizon, CAST(horizon::text AS bigint) end_id)";
 
 // A file lags behind the server's buffers, so it only excludes transactions: a byte of 85 is four commits.
+// Each wraparound skips three ids, of which pg_xact_commit_timestamp refuses the first.
 constexpr const char* kLostCommitSql = R"(
   SELECT id
   FROM byteacat(coalesce(pg_read_binary_file('pg_xact/{name:04X}', 0, {file_bytes}, true), ''),
@@ -43,7 +44,8 @@ constexpr const char* kLostCommitSql = R"(
        generate_series({start_id}::bigint / 4, ({end_id} - 1) / 4) byte_number,
        LATERAL (SELECT generate_series(greatest(4 * byte_number, {start_id}), least(4 * byte_number + 3, {end_id} - 1))
                 WHERE get_byte(content, (byte_number % {file_bytes})::int) <> 85) candidates(id)
-  WHERE CASE WHEN pg_xact_commit_timestamp(id::text::xid8::xid) IS NOT NULL
+  WHERE CASE WHEN id % 4294967296 < 3 THEN false
+             WHEN pg_xact_commit_timestamp(id::text::xid8::xid) IS NOT NULL
              THEN pg_xact_status(id::text::xid8) = 'aborted' END LIMIT 1)";
 
 constexpr const char* kReadFilesSql = R"(

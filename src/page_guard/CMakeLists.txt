@@ -1,5 +1,5 @@
 # PostgreSQL loads this library, and has no sanitizer runtime.
-add_library(page_guard_preload MODULE interposers.cc loader.cc page_table.cc replayed_wal.cc)
+add_library(page_guard_preload MODULE interposers.cc loader.cc page_table.cc replayed_wal.cc server_functions.cc)
 target_include_directories(page_guard_preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(page_guard_preload PRIVATE -fno-sanitize=all -fvisibility=hidden -U_FORTIFY_SOURCE)
 target_link_options(page_guard_preload PRIVATE -fno-sanitize=all -Wl,-z,defs -Wl,-z,now)
@@ -12,5 +12,5 @@ set_source_files_properties(page_guard.cc PROPERTIES
 add_dependencies(fta_page_guard page_guard_preload)
 # The programs of FTA keep the functions of libc.
 get_target_property(sources fta_page_guard SOURCES)
-list(FILTER sources EXCLUDE REGEX "/(interposers|loader|replayed_wal)\\.cc$")
+list(FILTER sources EXCLUDE REGEX "/(interposers|loader|replayed_wal|server_functions)\\.cc$")
 set_target_properties(fta_page_guard PROPERTIES SOURCES "${sources}")

@@ -4,6 +4,8 @@
 #include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/file.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,6 +19,7 @@
 #include "page_guard/loader.h"
 #include "page_guard/page_table.h"
 #include "page_guard/replayed_wal.h"
+#include "page_guard/server_functions.h"
 
 // Declares `next_NAME`, the definition that this library hides.
 #define FTA_DECLARE_NEXT(name) \
@@ -80,6 +83,21 @@ bool is_missing_or_truncated(const std::string& path) {
   });
   errno = previous_errno;
   return has_lost_pages;
+}
+
+bool is_unlinked(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && status.st_nlink == 0;
+}
+
+bool is_status_file(const GuardedFile& file) {
+  return file.path.starts_with("pg_") && !file.path.starts_with("pg_tblspc/");
+}
+
+// No lock of PostgreSQL orders the read of a status file and its unlink, after which the read must not record the file
+// again. This one lasts until `descriptor` is closed, which PostgreSQL does after each page.
+void lock_status_file(int descriptor, int operation) {
+  while (::flock(descriptor, operation) != 0 && errno == EINTR) continue;
 }
 
 int open_guarded_file(const GuardedFile& file, int flags, const std::function<int()>& open_file) {
@@ -189,8 +207,20 @@ ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   }
   const GuardedFile* file = find_guarded_file(descriptor);
   if (file == nullptr || offset < 0) return next_pwrite(descriptor, data, size, offset);
-  return state->table.write_pages(file->path, offset, {static_cast<const char*>(data), size},
-                                  [&](const char* copy) { return next_pwrite(descriptor, copy, size, offset); });
+  return state->table.write_pages(file->path, offset, {static_cast<const char*>(data), size}, [&](const char* copy) {
+    // PostgreSQL does not keep these pages behind their WAL, so a crash could leave a timestamp without its commit.
+    if (file->path.starts_with("pg_commit_ts/")) flush_inserted_wal();
+    return next_pwrite(descriptor, copy, size, offset);
+  });
+}
+
+ssize_t send(int descriptor, const void* data, size_t size, int flags) {
+  FTA_DECLARE_NEXT(send);
+  while (state != nullptr && state->table.is_replication_suspended() &&
+         (is_wal_receiver() || is_physical_wal_sender())) {
+    ::pause();
+  }
+  return next_send(descriptor, data, size, flags);
 }
 
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
@@ -198,13 +228,15 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   const auto read_data = [&] { return next_pread(descriptor, buffer, size, offset); };
   const GuardedFile* file = find_guarded_file(descriptor);
   if (file == nullptr) return read_data();
+  if (file->reader == Reader::server && is_status_file(*file)) {
+    lock_status_file(descriptor, LOCK_SH);
+    if (is_unlinked(descriptor)) return read_data();
+  }
   const ReadOutcome outcome = state->table.read_pages(file->path, offset, {static_cast<char*>(buffer), size},
                                                       file->reader, std::ref(read_data));
   if (!outcome.damaged_block) return outcome.result;
   // A copy can still read a dropped file whose path another file has taken.
-  if (struct stat status{}; file->reader == Reader::copy && ::fstat(descriptor, &status) == 0 && status.st_nlink == 0) {
-    return outcome.result;
-  }
+  if (file->reader == Reader::copy && is_unlinked(descriptor)) return outcome.result;
   return report_damage("block " + std::to_string(*outcome.damaged_block) + " of " + file->path +
                        " differs from its last written or read content");
 }
@@ -234,8 +266,14 @@ int truncate(const char* path, off_t size) noexcept {
 
 int unlink(const char* path) noexcept {
   FTA_DECLARE_NEXT(unlink);
-  if (const std::optional<GuardedFile> file = classify_path(path)) state->table.forget_file(file->path);
-  return next_unlink(path);
+  const std::optional<GuardedFile> file = classify_path(path);
+  if (!file) return next_unlink(path);
+  const int descriptor = is_status_file(*file) ? ::openat(AT_FDCWD, path, O_RDWR | O_CLOEXEC) : -1;
+  if (descriptor >= 0) lock_status_file(descriptor, LOCK_EX);
+  state->table.forget_file(file->path);
+  const int result = next_unlink(path);
+  if (descriptor >= 0) ::close(descriptor);
+  return result;
 }
 }
 #pragma GCC visibility pop

@@ -23,6 +23,9 @@ class PageGuard {
   // anything but a guarded server has changed `data_directory`. Precondition: no server runs.
   Status load_copy(const std::filesystem::path& data_directory);
 
+  // See PageTable.
+  void suspend_replication() { PageTable(memory_).suspend_replication(); }
+
  private:
   PageGuard() = default;
 

@@ -59,6 +59,7 @@ void discard_memory(std::span<const std::byte> memory) {
 struct PageTable::Header {
   pthread_mutex_t insertion_mutex;
   std::atomic<uint32_t> server_start_count;
+  std::atomic<bool> is_replication_suspended;
 };
 
 struct PageTable::FileEntry {
@@ -122,7 +123,14 @@ void PageTable::clear_files() {
   ::pthread_mutex_init(&header_->insertion_mutex, &attributes);
 }
 
-void PageTable::record_server_start() { ++header_->server_start_count; }
+void PageTable::record_server_start() {
+  ++header_->server_start_count;
+  header_->is_replication_suspended = false;
+}
+
+void PageTable::suspend_replication() { header_->is_replication_suspended = true; }
+
+bool PageTable::is_replication_suspended() const { return header_->is_replication_suspended; }
 
 uint32_t PageTable::get_server_start_count() const { return header_->server_start_count; }
 

@@ -57,6 +57,10 @@ class PageTable {
   // Makes the pages unknown whose writes a crash has interrupted. Precondition: the same.
   void record_server_start();
 
+  // Until the next record_server_start, the server sends no WAL and confirms none.
+  void suspend_replication();
+  bool is_replication_suspended() const;
+
   // `write` gets a copy of `data`, because PostgreSQL changes a page of transaction statuses while it writes it.
   // Fails with ENOMEM, without calling `write`, if the table has no room for the file.
   ssize_t write_pages(std::string_view path, int64_t offset, std::span<const char> data,

@@ -1,6 +1,5 @@
 #include "page_guard/replayed_wal.h"
 
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -10,22 +9,12 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "page_guard/server_functions.h"
+
 namespace fta::page_guard {
 namespace {
 
-constexpr int64_t kSegmentBytes = 16 << 20;
 constexpr size_t kSegmentIndexLength = 16;  // The end of a segment's name, after its timeline.
-
-template <class Type>
-Type* find_server_symbol(const char* name) {
-  return reinterpret_cast<Type*>(::dlsym(RTLD_DEFAULT, name));
-}
-
-bool is_wal_receiver() {
-  static const auto* const backend_type = find_server_symbol<int>("MyBackendType");
-  static const auto describe_type = find_server_symbol<const char*(int)>("GetBackendTypeDesc");
-  return backend_type != nullptr && describe_type(*backend_type) == std::string_view("walreceiver");
-}
 
 }  // namespace
 

@@ -3,12 +3,13 @@
 import os
 import shutil
 import signal
+import threading
 import time
 
 import pytest
 
 from catalog_harness import signal_processes, stop_wal_sender
-from harness import wait_until
+from harness import FaultPoint, wait_until
 
 PAGE_BYTES = 8192
 SERVER_OPEN_MESSAGE = "ready to accept read-only connections"
@@ -80,6 +81,27 @@ def test_standby_whose_server_crashes_and_loses_its_last_wal_does_not_elect_with
         signal_processes(catalog, [damaged], title, signal.SIGKILL)
     zero_wal(catalog, damaged, *page)
     catalog.resume(damaged)
+    check_election_waits_for_holder(catalog, damaged, start_count, primary)
+
+
+def test_standby_confirms_no_commit_between_its_last_position_and_its_kill(catalog):
+    """The disk then loses that commit, which neither the supervisor's query nor the files would show."""
+    primary, damaged, stale = catalog.get_roles()
+    start_count = count_server_starts(catalog, damaged)
+    with FaultPoint("member.before_server_kill", "pause", [catalog.get_node(damaged)]) as point:
+        point.paths[damaged].parent.chmod(0o777)
+        signal_processes(catalog, [damaged], "postgres -D", signal.SIGTERM)  # It streams until it is restarted.
+        point.wait_until_reached()
+        stop_wal_sender(catalog, stale)
+        member = catalog.get_member(primary)
+        member.query("SELECT pg_logical_emit_message(true, '', repeat('x', %s))", PAGE_BYTES)
+        (segment_name, offset), = member.query("SELECT * FROM pg_walfile_name_offset(pg_current_wal_flush_lsn())")
+        writer = threading.Thread(target=catalog.try_insert, args=[primary])
+        writer.start()
+        writer.join(ELECTION_S)
+        catalog.kill(primary)
+        writer.join()
+        zero_wal(catalog, damaged, segment_name, offset - offset % PAGE_BYTES)
     check_election_waits_for_holder(catalog, damaged, start_count, primary)
 
 
