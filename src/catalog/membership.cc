@@ -80,9 +80,11 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
                              .on_halt = exit_with_alarm,
                              .on_request_commit = std::bind_front(&Membership::wait_for_position_save, self.get())});
 
-  const RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain,
-                             generate_random_id()};
-  self->registration_ = FTA_TRY(retry_while_unavailable([&] { return self->catalog_->call(request); }));
+  RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain, generate_random_id()};
+  while (!self->registration_.node_id) {
+    request.previous_incarnation = self->registration_.incarnation.value;
+    self->registration_ = FTA_TRY(retry_while_unavailable([&] { return self->catalog_->call(request); }));
+  }
   self->ids_ = std::make_unique<IdGenerator>(self->get_incarnation());
   const double interval_s = config.settings.heartbeat_interval_s;
   self->start_heartbeats(interval_s);

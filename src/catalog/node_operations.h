@@ -92,7 +92,10 @@ struct RegisterNode {
   std::string url;
   std::string failure_domain;
   std::string process_token;  // Random; identifies a retry.
-  FTA_FIELDS(RegisterNode, name, role, url, failure_domain, process_token)
+  // If this is set and is not the node's current incarnation, or 0 for a new node, nothing changes, and the result has
+  // that incarnation and no node_id. A late attempt of an earlier process thus cannot fence its successor.
+  std::optional<int64_t> previous_incarnation;
+  FTA_FIELDS(RegisterNode, name, role, url, failure_domain, process_token, previous_incarnation)
 };
 
 struct NodeListing {

@@ -42,11 +42,17 @@ RETURN (SELECT jsonb_object_agg(key, total)
 
 CREATE FUNCTION register_node(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
+  node_name_lock_class CONSTANT int := 24;
   previous nodes;
   ended incarnations;
   started incarnations;
 BEGIN
+  PERFORM pg_advisory_xact_lock(node_name_lock_class, hashtext(request->>'name'));  -- A new node has no row to lock.
   SELECT * INTO previous FROM nodes WHERE name = request->>'name' FOR UPDATE;
+  IF (request->>'previous_incarnation')::bigint <> coalesce(previous.incarnation, 0)
+     AND NOT EXISTS (SELECT FROM incarnations WHERE process_token = request->>'process_token') THEN
+    RETURN jsonb_build_object('incarnation', coalesce(previous.incarnation, 0));
+  END IF;
   SELECT * INTO ended FROM incarnations WHERE incarnation = previous.incarnation FOR UPDATE;
   INSERT INTO incarnations (process_token, heartbeat_count, past_counters)
   VALUES (request->>'process_token', coalesce(ended.heartbeat_count, 0) + 1,
