@@ -43,11 +43,7 @@ Status OrderExecutor::execute_orders(const std::stop_token& stop) {
     ++state_.failure_count;
     // A server that cannot start stays fenced, and keeps the position that recover_from_stall has reported.
     if (order.kind != OrderKind::fence || state_.server.is_running) report_progress(OrderProgress::failed);
-    if (error.code == ErrorCode::corrupt) save_failed_start_count(failed_start_count_ + 1);
-    if (error.code == ErrorCode::corrupt && failed_start_count_ % kStallFailureCount == 0) {
-      stall_detector_.record_stall();
-      error.code = ErrorCode::timeout;
-    }
+    if (error.code == ErrorCode::corrupt && record_failed_start()) error.code = ErrorCode::timeout;
     if (error.code != ErrorCode::timeout) {
       if (const Status status = wait_for_progress(kRetryDelayS); !status) error = status.error();
     }
@@ -73,6 +69,18 @@ void OrderExecutor::save_failed_start_count(int count) {
   const Status status =
       count == 0 ? directory_.remove(kFailedStartsFile) : directory_.write(kFailedStartsFile, format_json(count));
   if (!status) spdlog::warn("{}", status.error().message);
+}
+
+// On a slow disk each start takes seconds, which the stall detector does not count.
+bool OrderExecutor::record_failed_start() {
+  const double now_s = get_monotonic_s();
+  const double duration_s = now_s - std::exchange(start_failed_at_s_, now_s).value_or(now_s);
+  const int previous_count = failed_start_count_;
+  const double max_weight = previous_count == 0 ? 1 : kStallFailureCount;
+  save_failed_start_count(previous_count + static_cast<int>(std::clamp(std::round(duration_s), 1.0, max_weight)));
+  if (failed_start_count_ / kStallFailureCount == previous_count / kStallFailureCount) return false;
+  stall_detector_.record_stall();
+  return true;
 }
 
 Status OrderExecutor::execute_order() {

@@ -69,6 +69,8 @@ class OrderExecutor {
   // The count outlasts the supervisor, which can restart more often than a rebuild becomes due.
   void load_failed_start_count();
   void save_failed_start_count(int count);
+  // A repeated failure counts once for each second since the previous one. Returns true if it completes a stall.
+  bool record_failed_start();
 
   // Rule 12. Precondition: the server confirms nothing, and state_ has the position that the member will report.
   void check_retained_wal();
@@ -91,6 +93,7 @@ class OrderExecutor {
   StallDetector stall_detector_{kStallTimeoutS};
   int failed_start_count_ = 0;      // Of this copy, since its server last replayed all of its WAL.
   bool has_server_exited_ = false;  // By itself, since it last began to follow a primary.
+  std::optional<double> start_failed_at_s_;
   double next_sample_at_s_ = 0;
   int64_t promoted_term_ = 0;
   WalPosition flushed_position_;      // Up to which the disk must have WAL.

@@ -13,6 +13,7 @@ import pytest
 
 from catalog_harness import MEMBERS, OBSERVATION_S, list_pids, pause_replication, signal_processes, start_catalog
 from harness import wait_until
+from test_page_guard import install_wrapper
 
 
 def corrupt_control_file(catalog, name):
@@ -61,6 +62,27 @@ def test_member_that_cannot_start_is_rebuilt_although_the_primary_keeps_changing
         catalog.run_fta("cluster", "switchover", others[0], check=False)
         return "discarding the data" in catalog.read_log(name)
     wait_until(is_discarded_after_switchover, 60, interval_s=3)
+    catalog.check_recovery()
+
+
+def test_member_whose_starts_fail_slowly_is_rebuilt_after_few_of_them(make_cluster):
+    """Each start takes 5 s. Like a wait for the disk, the I/O of cp keeps the stall detector from counting them."""
+    bin_directory = install_wrapper(make_cluster().directory, """
+        [ "$1" = -D ] && [ -e "$2/fails" ] || exec "$server" "$@"
+        echo slow start >&2
+        for second in 1 2 3 4 5; do head -c $$ /dev/zero; sleep 1; done | cp /dev/stdin /dev/null
+        exit 1""")
+    catalog = start_catalog(make_cluster().directory, postgresql_bin_directory=bin_directory)
+    name = catalog.get_roles()[2]
+    catalog.kill(name)
+    (catalog.get_data_directory(name) / "postgresql/fails").touch()
+    catalog.start(name)
+
+    def is_discarded():
+        log = catalog.read_log(name)
+        assert log.count("slow start") < 10
+        return "discarding the data" in log
+    wait_until(is_discarded, 120)
     catalog.check_recovery()
 
 
