@@ -15,4 +15,10 @@ The same case after a growth from two needs the second member to have missed the
 
 **Tests.** `test_disk_from_before_the_growth_from_one_member_loses_no_commit`. The simulation now grows lists of one and two, and detects
 the mutation `ignore_grown_inventory`.
-The remaining case is the expected failure `test_machine_from_before_the_growth_does_not_lead_while_the_others_are_down`.
+
+**An old inventory too.** A member that has caught up now appends each new list to `catalog-members.jsonl` in the secrets directory, before it saves
+`election.json`. Rule 13 uses that list, so an old disk no longer needs a current inventory. It costs one sync for each change of the list.
+The test is `test_machine_from_before_the_growth_does_not_lead_while_the_others_are_down`.
+
+**Impossible.** If the secrets directory is as old, and no other member runs, every input of the member equals that of a single member that has never
+grown, which must lead. Any node that has seen a later commit halts that catalog (R7). The test's case `old_secrets` is an expected failure.

@@ -18,4 +18,12 @@ find out. Otherwise the member starts, with a lasting mark that keeps all member
 **Cost.** The first `up` of a member's machine takes up to 1.4 s longer if other machines do not answer.
 
 **Test.** `test_inventory_that_names_no_current_member_is_refused`.
-The remaining case is the expected failure `test_inventory_that_names_no_current_member_is_refused_while_every_node_is_stopped`.
+
+**With every node stopped.** The secrets are the only state that a new machine receives, so they now carry the evidence. Members record each list in
+`catalog-members.jsonl`, and any other node records the inventory's once it has joined a catalog. Empty members create a catalog only if none is recorded, or if they
+are exactly the recorded members, whose catalog then no longer exists. The tests are `test_inventory_that_names_no_current_member_is_refused_while_every_node_is_stopped`
+and the two after it.
+
+**Impossible without a new installation step.** New machines with a copy of the secrets from before the first start, while no node runs, have exactly the inputs of the
+documented first installation. A flag that permits the creation would tell them apart, and would break every existing installation script. The first earlier node
+that starts halts such a catalog (R7). The test's case `old_secrets` is an expected failure.

@@ -17,7 +17,9 @@ would give up the tolerance of an old disk.
 **Review.** An independent test of the fix, run by a model, found a regression. With one of three members down, the unreachable primary
 resigned although its open stream still committed, and the standby could not stream the remaining WAL. It now resigns only if the others can
 elect without it. The same test reproduced the remaining stall, with all three running. A member now copies the WAL files through the
-supervisor of a member whose PostgreSQL it cannot reach. That leaves a firewall that also blocks the supervisor's port.
+supervisor of a member whose PostgreSQL it cannot reach.
+If the firewall blocks that port too, the source polls the members that cannot reach it for their requests, and posts the files to them. The election hears its
+position over the same connections, so whenever it waits for that WAL, there is a way to fetch it.
 `tests/system/test_member_firewall.py` has these cases.
 
 **Cost.** Each server gets one unauthenticated connection a second from each member.

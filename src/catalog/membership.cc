@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "catalog/member_history.h"
 #include "catalog/retry.h"
 #include "common/clock.h"
 #include "common/fault_point.h"
@@ -40,6 +41,12 @@ Result<CatalogPosition> read_position(const ClusterConfig& config, const NodeCon
                                                     state.node_name, state.cluster_id)});
   }
   return state.position;
+}
+
+// A list from a member of this machine is more exact than that of `config`.
+Status record_first_members(const ClusterConfig& config) {
+  const MemberHistory history = FTA_TRY(MemberHistory::open_file(config));
+  return FTA_TRY(history.read_members()).empty() ? history.record_members(list_member_addresses(config)) : Status();
 }
 
 }  // namespace
@@ -92,6 +99,9 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
   FTA_TRY(retry_while_unavailable([&] { return self->refresh_nodes(config.settings.catalog_wait_s); }));
   self->start_following_nodes(config.settings);
   self->save_position();
+  if (const Status status = record_first_members(config); !status) {
+    spdlog::warn("the catalog's members are not recorded: {}", status.error().message);
+  }
   spdlog::info("joined cluster {} with node_id={} incarnation={}", config.cluster_id, self->get_node_id(),
                self->get_incarnation());
 

@@ -283,7 +283,7 @@ Order Election::advance_without_leader(const Statuses& voters) {
     return voter.is_empty && voter.position == WalPosition() && (voter.is_fenced || voter.name == name_);
   });
   if (empty_count == state_.members.names.size() && std::ranges::any_of(voters, &ElectionStatus::forbids_creation)) {
-    wait_reason_ = "all members are empty, but the cluster has had a catalog; list its members, or run restore-catalog";
+    wait_reason_ = kCreationForbiddenReason;
     return {};
   }
   if (empty_count == state_.members.names.size() && name_ == state_.members.names.front()) return {OrderKind::create};

@@ -14,9 +14,11 @@ namespace fta::catalog_member {
 class Election {
  public:
   static constexpr double kResignTimeoutS = 5;
+  static constexpr std::string_view kCreationForbiddenReason =
+      "all members are empty, but the cluster has had a catalog; list its members, or run restore-catalog";
 
   // `incarnation` must be positive and far from all earlier ones, because it is incremented for each new copy.
-  // `configured_names` are the members in the inventory.
+  // `configured_names` are the members in the inventory, or in the MemberHistory if that has more.
   Election(std::string name, int64_t incarnation, DurableState saved, double timeout_s,
            std::vector<std::string> configured_names = {});
 

@@ -40,17 +40,20 @@ struct ElectionRunner::StateFile {
 };
 
 ElectionRunner::ElectionRunner(Members& members, const NodeConfig& node, const MemberDirectory& directory,
-                               const StateFile& file)
+                               const catalog::MemberHistory& history, const StateFile& file,
+                               const std::vector<std::string>& configured_names)
     : members_(members),
       node_(node),
       directory_(directory),
+      history_(history),
       election_(node.name, generate_incarnation(), file.state, members.get_settings().catalog_election_timeout_s,
-                members.get_sorted_names()),
+                configured_names),
       addresses_(file.addresses),
-      configured_names_(members.get_sorted_names()) {}
+      configured_names_(configured_names) {}
 
 Result<std::unique_ptr<ElectionRunner>> ElectionRunner::start(Members& members, const NodeConfig& node,
-                                                              const MemberDirectory& directory, bool is_new,
+                                                              const MemberDirectory& directory,
+                                                              const catalog::MemberHistory& history, bool is_new,
                                                               std::function<void(const ElectionStatus&)> on_change) {
   // A missing or unreadable file is an old disk, which the election tolerates.
   StateFile file = read_file(directory.get_path(kStateFile)).and_then(parse_json<StateFile>).value_or(StateFile());
@@ -66,8 +69,16 @@ Result<std::unique_ptr<ElectionRunner>> ElectionRunner::start(Members& members, 
   if (is_foreign) file = {};
   for (const NodeConfig& member : members.get_nodes()) file.addresses[member.name] = {member.host, member.port};
   if (is_new || file.state.members.term == 0) file.state.members = configured;
+  // Rule 13: the inventory can be as old as the disk. A restored or new member has no list that could be old.
+  std::vector<std::string> configured_names = configured.names;
+  const AddressBook recorded_members = FTA_TRY(history.read_members());
+  if (file.state.members.term > 0 && recorded_members.size() > configured_names.size()) {
+    configured_names.clear();
+    for (const auto& [name, address] : recorded_members) configured_names.push_back(name);
+    file.addresses.insert(recorded_members.begin(), recorded_members.end());
+  }
 
-  std::unique_ptr<ElectionRunner> runner(new ElectionRunner(members, node, directory, file));
+  std::unique_ptr<ElectionRunner> runner(new ElectionRunner(members, node, directory, history, file, configured_names));
   ElectionRunner* self = runner.get();
   self->on_change_ = std::move(on_change);
   const bool is_excluded = is_foreign && !is_new;  // R7.
@@ -176,25 +187,36 @@ void ElectionRunner::send_messages(const std::string& recipient, const std::stop
   }
 }
 
+AddressBook ElectionRunner::list_current_members() const {
+  AddressBook addresses = addresses_;
+  std::erase_if(addresses, [&](const auto& entry) {
+    return !announced_status_.is_caught_up || std::ranges::count(announced_status_.members.names, entry.first) == 0;
+  });
+  return addresses;
+}
+
 void ElectionRunner::save_states(const std::stop_token& stop) {
-  std::pair<StateFile, int64_t> saved;
+  std::tuple<StateFile, int64_t, AddressBook> saved;
   std::unique_lock lock(mutex_);
   // Each incarnation saves the file again, because its disk can be an older one.
   const auto get_current = [&] {
-    return std::pair(StateFile{.state = election_.get_durable_state(),
-                               .addresses = addresses_,
-                               .cluster_id = members_.get_secrets().cluster_id},
-                     announced_status_.incarnation);
+    return std::tuple(StateFile{.state = election_.get_durable_state(),
+                                .addresses = addresses_,
+                                .cluster_id = members_.get_secrets().cluster_id},
+                      announced_status_.incarnation, list_current_members());
   };
   while (changed_.wait(lock, stop, [&] { return get_current() != saved; }) && !stop.stop_requested()) {
-    const auto [file, incarnation] = get_current();
+    const auto [file, incarnation, current_members] = get_current();
     lock.unlock();
+    if (const Status status = current_members.empty() ? Status() : history_.record_members(current_members); !status) {
+      spdlog::warn("the member list is not recorded: {}", status.error().message);
+    }
     const Status status = directory_.write(kStateFile, format_json(file));
     if (!status) spdlog::error("this member cannot vote: {}", status.error().message);
     if (!status) sleep_for(kProbeIntervalS, stop);
     lock.lock();
     if (!status) continue;
-    saved = {file, incarnation};
+    saved = {file, incarnation, current_members};
     election_.record_saved_state(file.state);
     advance_election();
   }

@@ -6,20 +6,15 @@
 #include <set>
 #include <thread>
 
+#include "catalog/member_history.h"
 #include "catalog_member/election.h"
 #include "catalog_member/member_directory.h"
 #include "catalog_member/members.h"
 
 namespace fta::catalog_member {
 
-struct MemberAddress {
-  std::string host;
-  int port = 0;
-  bool operator==(const MemberAddress&) const = default;
-  FTA_FIELDS(MemberAddress, host, port)
-};
-
-using AddressBook = std::map<std::string, MemberAddress>;
+using catalog::AddressBook;
+using catalog::MemberAddress;
 
 // The body of a request to /election, and of its response.
 struct ElectionEnvelope {
@@ -34,7 +29,8 @@ class ElectionRunner {
   // Keeps `members` up to date. A new member starts from the configured member list. `on_change` is called under
   // the lock after each change of the term, the role or the members, and must not block.
   static Result<std::unique_ptr<ElectionRunner>> start(Members& members, const NodeConfig& node,
-                                                       const MemberDirectory& directory, bool is_new,
+                                                       const MemberDirectory& directory,
+                                                       const catalog::MemberHistory& history, bool is_new,
                                                        std::function<void(const ElectionStatus&)> on_change);
   ~ElectionRunner();
 
@@ -66,12 +62,16 @@ class ElectionRunner {
  private:
   struct StateFile;
 
-  ElectionRunner(Members& members, const NodeConfig& node, const MemberDirectory& directory, const StateFile& file);
+  ElectionRunner(Members& members, const NodeConfig& node, const MemberDirectory& directory,
+                 const catalog::MemberHistory& history, const StateFile& file,
+                 const std::vector<std::string>& configured_names);
 
   // These need the lock.
   void advance_election();
   void receive_envelope(const ElectionEnvelope& envelope);
   ElectionEnvelope make_envelope(const std::string& recipient);
+  // Empty unless this member has caught up, because its list can be an old one until then.
+  AddressBook list_current_members() const;
 
   void send_messages(const std::string& recipient, const std::stop_token& stop);
   void save_states(const std::stop_token& stop);
@@ -80,6 +80,7 @@ class ElectionRunner {
   Members& members_;
   const NodeConfig& node_;
   const MemberDirectory& directory_;
+  const catalog::MemberHistory& history_;
   std::function<void(const ElectionStatus&)> on_change_;
   std::atomic<int64_t> primary_term_ = 0;  // Zero unless this member is the primary.
   std::atomic<double> committing_since_s_ = 0;

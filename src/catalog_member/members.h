@@ -32,8 +32,9 @@ struct MemberState {
   int stall_count = 0;                    // Since it last fulfilled an order of the election.
   int client_count = 0;                   // Of its catalog server.
   std::string message;                    // The last failure, or the reason why there is no primary.
+  bool needs_existing_catalog = false;    // All members are empty, and may not create a catalog.
   FTA_FIELDS(MemberState, verification, term, member_names, members, is_primary, is_current, failure_count, stall_count,
-             client_count, message)
+             client_count, message, needs_existing_catalog)
 };
 
 // True if member `name` is verified, and is not a fresh clone that a third member is about to confirm.

@@ -249,7 +249,7 @@ Status OrderExecutor::mirror_member() {
     if (peer.name != source.name || (peer.is_running && is_reachable)) continue;
     spdlog::info("copying the WAL files of {}, whose PostgreSQL accepts no connection", source.name);
     FTA_TRY(stop_server());
-    const Status status = fetch_wal_files(members_, source, postgresql_.get_wal_path(), state_.server.position);
+    const Status status = callbacks_.fetch_wal_files(source, state_.server.position);
     FTA_TRY(fence_server());
     FTA_TRY(status);
     // If it has reached that member, there is a new order.

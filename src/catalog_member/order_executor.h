@@ -26,6 +26,8 @@ struct ExecutorCallbacks {
   std::function<bool()> is_witness_needed;
   std::function<int64_t()> get_wal_wait_count;  // See ServerLog.
   std::function<Status()> take_server_fault;    // See ServerWatchdog.
+  // See WalTransfer.
+  std::function<Status(const NodeConfig& source, const WalPosition& position)> fetch_wal_files;
 };
 
 // Must be used by one thread, with which its children end.

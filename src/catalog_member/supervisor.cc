@@ -51,11 +51,13 @@ VerifierOptions make_verifier_options(const Members& members, const NodeConfig& 
 // Connects the election, its executor and the verifier, and answers the requests of other members and of operators.
 class Supervisor {
  public:
-  Supervisor(const ClusterConfig& config, Members& members, const NodeConfig& node, const MemberDirectory& directory)
+  Supervisor(const ClusterConfig& config, Members& members, const NodeConfig& node, const MemberDirectory& directory,
+             const catalog::MemberHistory& history)
       : config_(config),
         members_(members),
         node_(node),
         directory_(directory),
+        history_(history),
         verifier_(
             make_verifier_options(members, node, directory, std::bind_front(&Supervisor::check_reachability, this))) {}
 
@@ -73,6 +75,8 @@ class Supervisor {
   Members& members_;
   const NodeConfig& node_;
   const MemberDirectory& directory_;
+  const catalog::MemberHistory& history_;
+  bool forbids_creation_ = false;
   std::atomic<double> unreachable_since_s_ = INFINITY;
   Verifier verifier_;
   std::mutex mutex_;
@@ -80,6 +84,7 @@ class Supervisor {
   std::unique_ptr<catalog_server::Server> catalog_server_;
   std::unique_ptr<ElectionRunner> runner_;
   std::optional<ServerWatchdog> watchdog_;
+  std::optional<WalTransfer> wal_transfer_;
 };
 
 Status Supervisor::supervise_member(const std::stop_token& stop) {
@@ -90,9 +95,14 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
   catalog_server::ServerOptions server_options{config_, node_, make_superuser_parameters(members_, node_)};
   server_options.create_extension = catalog_server::make_liveness_factory(config_.settings);
   catalog_server_ = FTA_TRY(catalog_server::Server::start(std::move(server_options)));
-  runner_ = FTA_TRY(ElectionRunner::start(members_, node_, directory_, postgresql.is_new(),
+  // If the recorded members themselves are all empty, their catalog no longer exists.
+  const AddressBook recorded_members = FTA_TRY(history_.read_members());
+  forbids_creation_ = config_.forbids_catalog_creation ||
+                      (!recorded_members.empty() && recorded_members != catalog::list_member_addresses(config_));
+  runner_ = FTA_TRY(ElectionRunner::start(members_, node_, directory_, history_, postgresql.is_new(),
                                           std::bind_front(&Supervisor::announce_role, this)));
   watchdog_.emplace(members_, node_, *runner_);
+  wal_transfer_.emplace(members_, *runner_, postgresql.get_wal_path());
   const Settings& settings = members_.get_settings();
   const auto server = FTA_TRY(http::Server::start({.listen_address = node_.listen_address,
                                                    .port = node_.port + kSupervisorPort,
@@ -112,7 +122,8 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
                   return !entry.second.verification.dispute.empty();
                 });
               },
-              [&] { return log->get_wal_wait_count(); }, [this] { return watchdog_->take_fault(); }})
+              [&] { return log->get_wal_wait_count(); }, [this] { return watchdog_->take_fault(); },
+              std::bind_front(&WalTransfer::fetch_wal_files, &*wal_transfer_)})
       .execute_orders(stop);
 }
 
@@ -128,16 +139,16 @@ Status Supervisor::handle_request(http::Exchange& exchange) {
   if (!auth::equals_in_constant_time(exchange.get_request().headers.get("Authorization"), expected)) {
     return make_error(ErrorCode::unauthenticated, "the supervisor token is missing or wrong");
   }
-  const std::string body = FTA_TRY(exchange.read_body(kMaxRequestBytes));
   const std::string& path = exchange.get_request().path;
+  if (path.starts_with(WalTransfer::kPathPrefix)) {
+    std::string content = FTA_TRY(exchange.read_body(WalTransfer::kMaxRequestBytes));
+    std::string response = FTA_TRY(wal_transfer_->handle_request(path, std::move(content)));
+    return exchange.send_response({200, {}, std::move(response)});
+  }
+  const std::string body = FTA_TRY(exchange.read_body(kMaxRequestBytes));
   if (path == "/election") {
     return exchange.respond_json(runner_->exchange_messages(FTA_TRY(parse_json<ElectionEnvelope>(body))));
   }
-  const std::filesystem::path wal_directory = directory_.get_path(Postgresql::kDataDirectory) + "/pg_wal";
-  if (path == "/wal-files") {
-    return exchange.respond_json(FTA_TRY(list_wal_files_after(wal_directory, FTA_TRY(parse_json<WalPosition>(body)))));
-  }
-  if (path == "/wal-file") return exchange.send_response({200, {}, FTA_TRY(read_wal_file(wal_directory, body))});
   if (path == "/switchover") {
     FTA_TRY(runner_->update_election(std::mem_fn(&Election::request_switchover)));
   } else if (path == "/members") {
@@ -177,7 +188,7 @@ void Supervisor::report_state(const ExecutorState& state) {
       std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS ||
       get_monotonic_s() > unreachable_since_s_ + kUnreachableTimeoutS;
   server.is_disk_full = directory_.is_disk_full();
-  server.forbids_creation = config_.forbids_catalog_creation;
+  server.forbids_creation = forbids_creation_;
   server.unreachable_names = watchdog_->list_unreachable_members();
   verifier_.record_copy_number(server.copy_number);
   server.is_verified = verifier_.get_state().is_verified;
@@ -218,6 +229,7 @@ MemberState Supervisor::get_member_state() {
     const bool is_following = order.kind == OrderKind::follow && order == executor_state_.order &&
                               executor_state_.server.progress == OrderProgress::done;
     state.term = status.term;
+    state.needs_existing_catalog = election.get_wait_reason() == Election::kCreationForbiddenReason;
     state.member_names = status.members.names;
     state.is_primary = election.is_established_primary() && runner_->has_recent_commit();
     state.is_current = state.is_primary || (is_following && status.has_leader && status.is_caught_up &&
@@ -247,13 +259,14 @@ Status run_catalog_member(const std::filesystem::path& config_path, const std::s
   });
   if (node == config.nodes.end()) return make_error(ErrorCode::not_found, "no catalog member is named {}", name);
   ::umask(077);
+  const auto history = FTA_TRY(catalog::MemberHistory::open_file(config));
   const MemberDirectory directory = FTA_TRY(MemberDirectory::enter_directory(*node, config.settings));
   FTA_TRY(configure_member_process(directory));
   set_fault_directory(directory.get_path("faults"));
   std::stop_source stop;
   const std::jthread signal_thread = watch_stop_signals(stop);
   Members members(config, std::move(secrets));
-  return Supervisor(config, members, *node, directory).supervise_member(stop.get_token());
+  return Supervisor(config, members, *node, directory, history).supervise_member(stop.get_token());
 }
 
 }  // namespace fta::catalog_member

@@ -6,6 +6,7 @@
 #include "backup/backup_directory.h"
 #include "catalog/backup_operations.h"
 #include "catalog/catalog.h"
+#include "catalog/member_history.h"
 #include "catalog_member/members.h"
 #include "catalog_member/postgresql.h"
 #include "common/clock.h"
@@ -116,6 +117,9 @@ Status check_member_list(HostPlan& plan, const auth::Secrets& secrets, const UpO
   const bool is_catalog_down = FTA_TRY(check_catalog_is_listed(plan, members, secrets, options.updates_members));
   plan.config.forbids_catalog_creation =
       is_catalog_down || (previous.forbids_catalog_creation && previous.cluster_id == secrets.cluster_id);
+  if (const Status status = catalog::MemberHistory::create_file(plan.config); !status) {
+    fmt::print(stderr, "warning: the catalog's members will not be recorded: {}\n", status.error().message);
+  }
   return {};
 }
 
@@ -243,6 +247,8 @@ class Startup {
       if (const auto node = host_.find_node(name); node && state.failure_count >= kMaxMemberFailureCount) {
         return make_error(ErrorCode::internal, "{}: {}. {}", name, state.message, read_log_excerpt(**node));
       }
+      if (state.needs_existing_catalog)
+        return make_error(ErrorCode::precondition_failed, "{}: {}", name, state.message);
       has_primary |= state.is_primary;
       messages += fmt::format("; {}: {}", name,
                               state.verification.damage.empty() ? state.message : describe_finding(state.verification));

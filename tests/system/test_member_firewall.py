@@ -9,7 +9,6 @@ import time
 
 import pytest
 
-import known_bugs
 from catalog_harness import OBSERVATION_S, start_catalog, stop_wal_sender
 from harness import wait_until
 
@@ -73,12 +72,12 @@ def test_unreachable_member_with_the_most_wal_supplies_it_through_its_supervisor
     assert -1 in catalog.read_ids()
 
 
-@known_bugs.expect_failure("X90: nothing commits if the member with the most WAL accepts no connection on any port")
 def test_member_with_the_most_wal_that_only_connects_outwards_does_not_stop_commits(catalog):
     drop_packets(catalog)
     drop_packets(catalog, SUPERVISOR_PORT_OFFSET, "")
     stop_wal_sender(catalog, "catalog-1")
     catalog.get_member("catalog-0").query("INSERT INTO public.probe VALUES (-1)")
     wait_until(lambda: "copying the WAL files" in catalog.read_log("catalog-1"), description="the election")
-    with known_bugs.check_promise():
-        wait_until(lambda: any(node["is_leader"] for node in catalog.get_nodes("catalog", True)), OBSERVATION_S)
+    wait_until(lambda: any(node["is_leader"] for node in catalog.get_nodes("catalog", True)), OBSERVATION_S)
+    catalog.check_rows()
+    assert -1 in catalog.read_ids()

@@ -47,6 +47,10 @@ class Site:
     def start_member(self, index, *arguments, **options):
         return self.start_host(index, "--catalog-only", *arguments, **options)
 
+    def reset_member_history(self):
+        """Makes the secrets a copy from before the first start."""
+        (self.directory / "secrets/catalog-members.jsonl").unlink(missing_ok=True)
+
     def get_detail(self, index):
         return self.hosts[index].get_node(f"host{index}-catalog", True)["detail"]
 
@@ -68,6 +72,7 @@ def test_disk_from_before_the_growth_from_one_member_loses_no_commit(make_cluste
         site.start_member(0)
         time.sleep(ELECTION_S)
     else:
+        site.reset_member_history()
         first.start("host0-catalog")  # Nothing on this machine shows that the catalog has grown.
         wait_until(lambda: site.get_detail(0) == "primary")
     for index in (1, 2):
@@ -99,31 +104,68 @@ def get_settled_detail(site, index):
     return wait_until(lambda: re.search("^primary$|have answered", site.get_detail(index)))[0]
 
 
-@known_bugs.expect_failure("X11: a machine with a disk and an inventory from before the growth leads alone")
-def test_machine_from_before_the_growth_does_not_lead_while_the_others_are_down(make_cluster):
-    site = Site(make_cluster, 70, [0])
+def parametrize_secrets(reason):
+    return pytest.mark.parametrize("has_old_secrets", [
+        pytest.param(False, id="current_secrets"),
+        pytest.param(True, id="old_secrets", marks=known_bugs.expect_failure(reason))])
+
+
+@parametrize_secrets("X11: a machine whose every disk is from before the growth leads alone")
+def test_machine_from_before_the_growth_does_not_lead_while_the_others_are_down(make_cluster, has_old_secrets):
+    site = Site(make_cluster, 70 + 100 * has_old_secrets, [0])
     first = site.hosts[0]
     first.copy_disk("host0-catalog")
     site.write_inventory([0, 1, 2])
     site.start_member(1)
     site.start_member(2, "--update-members", "--wait")
+    site.hosts[2].query_catalog("CREATE TABLE public.probe (id int PRIMARY KEY)")
+    site.hosts[2].insert_rows(5)
     for index in (2, 1, 0):
         site.hosts[index].kill(f"host{index}-catalog")
     first.replace_disk("host0-catalog", "old")
+    if has_old_secrets:
+        site.reset_member_history()
     first.start("host0-catalog")
     detail = get_settled_detail(site, 0)
     with known_bugs.check_promise():
         assert detail != "primary"
+    for index in (1, 2):
+        site.start_member(index)
+    wait_until(lambda: site.get_detail(0) in ("primary", "standby"))
+    site.hosts[2].insert_rows(1)
+    assert site.hosts[2].acknowledged_ids <= site.hosts[2].read_ids()
 
 
-@known_bugs.expect_failure("X11: with every node stopped, an inventory of only new members creates a second catalog")
-def test_inventory_that_names_no_current_member_is_refused_while_every_node_is_stopped(make_cluster):
-    site = Site(make_cluster, 71, [0])
+@parametrize_secrets("X11: with secrets from before the first start, only new members create a second catalog")
+def test_inventory_that_names_no_current_member_is_refused_while_every_node_is_stopped(make_cluster, has_old_secrets):
+    site = Site(make_cluster, 71 + 100 * has_old_secrets, [0])
     site.hosts[0].down()
+    if has_old_secrets:
+        site.reset_member_history()
     site.write_inventory([3])
     result = site.start_member(3, "--wait", check=False)
     with known_bugs.check_promise():
         assert result.returncode != 0
+    assert "has had a catalog" in result.stderr
+    assert not list(site.hosts[3].directory.glob("*/postgresql*"))
+
+
+def test_secrets_from_a_machine_without_a_member_prevent_a_second_catalog(make_cluster):
+    site = Site(make_cluster, 172, [0])
+    site.reset_member_history()  # The member keeps its own file open.
+    for index in DATA_HOST_INDEXES:
+        site.start_host(index, *["--wait"] * (index == DATA_HOST_INDEXES[-1]))
+    for index in (*DATA_HOST_INDEXES, 0):
+        site.hosts[index].down()
+    site.write_inventory([3])
+    assert "has had a catalog" in site.start_member(3, "--wait", check=False).stderr
+
+
+def test_recorded_members_that_are_all_empty_create_a_catalog(make_cluster):
+    site = Site(make_cluster, 173, [0])
+    site.hosts[0].down()
+    site.hosts[0].replace_disk("host0-catalog", "empty")
+    site.start_member(0, "--wait")
 
 
 def test_update_replaces_the_primary(make_cluster):
