@@ -14,5 +14,13 @@ catalog call for each mount that erases something.
 **Test.** `tests/system/test_disabled_tape.py`, and `test_disabling_a_tape_fences_its_mount` in
 `tests/catalog/test_grace_period.py`.
 
-**Still open.** A tape server that stalls between that call and the erase still erases a tape that was disabled meanwhile.
-No fix was attempted; `tape disable` would have to wait for the drive. `tests/system/test_disabled_tape.py` has the expected failure.
+**The remaining window.** A tape server that stalled between that call and the erase still erased a tape whose `tape
+disable` had succeeded. No check in the server closes that window, so the command now waits. The call records a permit in
+`erase_permits`, which ends with the drive's confirmation, the end of its mount, the next holder of the cartridge, or the
+restart or removal of its node. A lease expiry does not end it, because the server may only be paused. `tape disable`
+fails with a retryable error while a permit is in force, and warns if one was. Cost: a third catalog call for a mount
+that erases, and the command fails while a server that died in mid-erase stays down.
+
+The expected failure asserted that the command succeeds during the stall and that the data survives. It is replaced by
+`test_disable_succeeds_only_after_a_permitted_erase_and_reports_it` and
+`test_restart_of_a_tape_server_ends_its_permit_to_erase`.

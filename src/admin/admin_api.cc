@@ -4,6 +4,7 @@
 
 #include "admin/audit.h"
 #include "admin/deleted_copies.h"
+#include "admin/erase_permits.h"
 #include "admin/metrics.h"
 #include "catalog/admin_operations.h"
 #include "catalog/class_operations.h"
@@ -127,10 +128,16 @@ void add_operator_routes(const node::NodeContext& context, Effect effect) {
       if constexpr (std::same_as<Operation, catalog::RevokeTokens>) {
         FTA_TRY(context.tokens.check_subject_issuer(operation.name));
       }
-      const json::value response = FTA_TRY(call_operation(context, operation, principal));
+      json::value response = FTA_TRY(call_operation(context, operation, principal));
       if (effect == Effect::change) {
         spdlog::info("operator call: user={:?} function={} request={}", principal.subject, Operation::kFunction,
                      format_json(operation));
+      }
+      if constexpr (std::same_as<Operation, catalog::SetTapesDisabled>) {
+        if (operation.is_disabled) {
+          const auto warnings = FTA_TRY(wait_for_erases(context.get_catalog(), operation.names));
+          if (!warnings.empty()) response.get_object()["warnings"] = to_json(warnings);
+        }
       }
       return exchange.respond_json(response);
     };

@@ -92,6 +92,20 @@ struct SetTapesDisabled {
   FTA_FIELDS(SetTapesDisabled, names, is_disabled, identity)
 };
 
+struct ErasePermit {
+  std::string tape;
+  std::string node;
+  bool has_ended = false;  // The drive has erased the tail, or can no longer do so.
+  FTA_FIELDS(ErasePermit, tape, node, has_ended)
+};
+
+// Not an operator call. For disabled tapes, the permits of BeginMount that were in force when they were disabled.
+struct ListErasePermits {
+  FTA_OPERATION(list_erase_permits, single, std::vector<ErasePermit>)
+  std::vector<std::string> names;
+  FTA_FIELDS(ListErasePermits, names)
+};
+
 // Queues the rewrite of the live files, after which the tapes become scratch. item_count excludes scratch tapes.
 struct RepackTapes {
   FTA_OPERATION(repack_tapes, single, ItemCount)

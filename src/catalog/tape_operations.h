@@ -141,7 +141,16 @@ struct BeginMount {
   FTA_OPERATION(begin_mount, batched, MountedTape)
   static constexpr Durability kDurability = Durability::deferred;
   MountId mount_id;
-  FTA_FIELDS(BeginMount, mount_id)
+  bool will_erase = false;  // Requests the permit to erase the tail, which a disputed tape does not get.
+  FTA_FIELDS(BeginMount, mount_id, will_erase)
+};
+
+// Ends the mount's permit to erase, as EndMount does. Succeeds if it has none.
+struct FinishErase {
+  FTA_OPERATION(finish_erase, single, Empty)
+  static constexpr Durability kDurability = Durability::deferred;
+  MountId mount_id;
+  FTA_FIELDS(FinishErase, mount_id)
 };
 
 // Returns the mount's claims to the queue. The tape may stay loaded. Succeeds if the mount has already ended.

@@ -33,6 +33,7 @@ CLI::App& add_change(CommandSet& commands, CLI::App& parent, const char* name, c
     const auto outcome = FTA_TRY(session.client.call_admin<Operation, NameListOutcome>(operation));
     Progress progress(std::ssize(operation.names), 0, noun);
     for (const NameFailure& failure : outcome.failed) progress.add_failure(failure.name, {failure.code, failure.error});
+    for (const std::string& warning : outcome.warnings) progress.print_notice(warning);
     Status status = progress.report_outcome();
     session.print_outcome(to_json(catalog::ItemCount{outcome.item_count}),
                           fmt::format("{} {}", format_count(outcome.item_count, noun), state));

@@ -69,7 +69,8 @@ struct NameFailure {
 struct NameListOutcome {
   int64_t item_count = 0;
   std::vector<NameFailure> failed;
-  FTA_FIELDS(NameListOutcome, item_count, failed)
+  std::vector<std::string> warnings;
+  FTA_FIELDS(NameListOutcome, item_count, failed, warnings)
 };
 
 }  // namespace fta

@@ -55,12 +55,14 @@ class WriteSession {
     FTA_TRY(drive_.locate(batch_.end_position));
     if (FTA_TRY(drive_.get_device().get_end_of_data()) > batch_.end_position) {
       // The checks and the locate can take minutes, in which the tape can be disabled or disputed.
-      if (FTA_TRY(mount_.call_blocking_drive(catalog::BeginMount{mount_.order.mount_id})).tape.is_disputed) {
+      const catalog::BeginMount request{.mount_id = mount_.order.mount_id, .will_erase = true};
+      if (FTA_TRY(mount_.call_blocking_drive(request)).tape.is_disputed) {
         return make_error(ErrorCode::fenced, "the records of tape {} are disputed", mount_.order.tape_name);
       }
       FTA_TRY(discard_tail());
       FTA_TRY(flush());
       FTA_TRY(mount_.update_memory());
+      FTA_TRY(mount_.call_blocking_drive(catalog::FinishErase{mount_.order.mount_id}));
     }
     if (batch_.end_position > 0) return {};
     FTA_FAULT_POINT("relabel.before_write");

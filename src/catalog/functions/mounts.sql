@@ -32,6 +32,9 @@ BEGIN
     SELECT mount_id FROM mounts WHERE node_id = node
     AND (SELECT name <> ALL (drive_names) OR library_id <> library.library_id FROM drives
          WHERE drive_id = mounts.drive_id)));
+  -- A process makes this call only at its start, so the node's previous process is gone.
+  PERFORM end_erase_permits(ARRAY(SELECT mount_id FROM erase_permits WHERE tape_id > 0 AND node_id = node
+                                  AND incarnation <> (request->>'incarnation')::bigint));
   DELETE FROM drives WHERE node_id = node AND name <> ALL (drive_names);
   INSERT INTO drives (name, node_id, library_id) SELECT unnest(drive_names), node, library.library_id
   ON CONFLICT (name) DO UPDATE SET node_id = node, library_id = library.library_id;
@@ -89,6 +92,9 @@ BEGIN
   SELECT * INTO tape FROM described_tapes WHERE has_key(tape_id, mount.tape_id);
   IF NOT FOUND THEN RETURN make_fenced_error('mount'); END IF;
   IF tape.is_disabled THEN RETURN make_error('fenced', format('tape %s is disabled', tape.name)); END IF;
+  -- The caller has the cartridge's lock, so no earlier mount can erase any more.
+  DELETE FROM erase_permits WHERE tape_id = mount.tape_id AND mount_id <> mount.mount_id;
+  IF request @> '{"will_erase": true}' AND NOT tape.is_disputed THEN PERFORM grant_erase_permit(mount); END IF;
   UPDATE mounts SET has_begun = true WHERE has_key(mount_id, mount.mount_id);
   RETURN jsonb_build_object('tape', tape, 'last_file_id', tape.last_file_id);
 END $$;
@@ -139,7 +145,8 @@ DECLARE
   has_succeeded boolean;
 BEGIN
   SELECT * INTO mount FROM mounts WHERE has_key(mount_id, (request->>'mount_id')::bigint) FOR UPDATE;
-  IF NOT FOUND THEN RETURN '{}'; END IF;
+  PERFORM finish_erase(request);  -- Also for a revoked mount.
+  IF mount.mount_id IS NULL THEN RETURN '{}'; END IF;
   has_succeeded := mount.has_begun AND has_failed IS NOT TRUE;
   PERFORM remove_mounts(ARRAY[mount.mount_id]);
   IF (request->'is_tail_erased')::boolean THEN PERFORM finish_suffix_repack(mount.tape_id); END IF;

@@ -2,3 +2,12 @@
 ALTER TABLE tapes ADD failed_drive_ids int[] NOT NULL DEFAULT '{}', ADD write_failure_count int NOT NULL DEFAULT 0,
                   ADD last_error text, ADD is_foreign boolean NOT NULL DEFAULT false;
 CREATE INDEX ON tapes (is_foreign) WHERE is_foreign;
+
+-- See erase_permits.sql.
+CREATE TABLE erase_permits (
+  tape_id int PRIMARY KEY,
+  mount_id bigint NOT NULL UNIQUE,
+  node_id int NOT NULL,
+  incarnation bigint NOT NULL,
+  has_ended boolean NOT NULL DEFAULT false
+);
