@@ -257,8 +257,9 @@ struct LostFile {
   FileId file_id;
   double detected_at_s = 0;
   int64_t size = 0;
+  Locality locality = Locality::lost;  // `unavailable` if a copy has had only I/O errors.
   std::string path;
-  FTA_FIELDS(LostFile, file_id, detected_at_s, size, path)
+  FTA_FIELDS(LostFile, file_id, detected_at_s, size, locality, path)
 };
 
 // The live files with no replica and no healthy tape copy, in id order.

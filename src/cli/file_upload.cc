@@ -58,10 +58,16 @@ class StableSource {
   bool has_sent_all_ = false;
 };
 
+bool may_be_lost(const catalog::Entry& entry) {
+  return entry.locality == catalog::Locality::lost ||
+         (entry.locality == catalog::Locality::unavailable && !entry.tape_copies.empty() &&
+          std::ranges::none_of(entry.tape_copies, &catalog::TapeCopy::is_healthy));
+}
+
 // Returns the id of the file at `path` if it has the content of `file`, and otherwise zero.
 Result<FileId> find_identical_file(client::Client& client, const std::string& path, const File& file) {
   const auto entry = FTA_TRY(find_entry(client, path));
-  if (!entry || entry->locality == catalog::Locality::lost) return FileId();
+  if (!entry || may_be_lost(*entry)) return FileId();
   return FTA_TRY(has_same_content(*entry, file)) ? entry->file_id : FileId();
 }
 

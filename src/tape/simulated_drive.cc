@@ -105,7 +105,8 @@ Status SimulatedDrive::locate(int64_t position) {
 
 Status SimulatedDrive::read(std::span<char> buffer) {
   const double start_s = clock_.get_time_s();
-  if (is_fault_injected("drive.read_error") || (position_ == 0 && is_fault_injected("drive.label_read_error"))) {
+  if (is_fault_injected("drive.read_error") || (position_ == 0 && is_fault_injected("drive.label_read_error")) ||
+      (position_ >= kLabelBytes && is_fault_injected("drive.file_read_error"))) {
     return make_error(ErrorCode::io_error, "drive {}: injected read error", name_);
   }
   const size_t byte_count = FTA_TRY(tape_file_.read_at(position_, buffer));

@@ -1,6 +1,5 @@
 """A file with no healthy copy is read from whichever copy may still be intact."""
 
-import known_bugs
 from test_full_pool import archive_files, report_loss
 from test_read_backs import report_wrong_data
 
@@ -31,17 +30,29 @@ def test_file_behind_an_unreadable_label_is_lost_only_after_its_read_fails(catal
     catalog.delete("/0")
 
 
-@known_bugs.expect_failure("X32: a file is LOST after read errors of every copy, although no read found wrong bytes")
+def report_read_errors(catalog, tape_id, file_id):
+    for _ in range(2):
+        mount = catalog.mount(tape_id, "read")
+        catalog.require("report_read_failure", mount_id=mount["mount_id"], file_id=file_id, position=10,
+                        is_data_wrong=False, message="Input/output error")
+        catalog.unmount(mount)
+
+
+def check_listed_locality(catalog, expected_locality):
+    assert catalog.look_up("/0")["locality"] == expected_locality
+    assert [file["locality"] for file in catalog.require("list_lost_files", limit=10)] == [expected_locality]
+    assert catalog.require("get_status")["tape"]["lost_file_count"] == 1
+    assert [violation["kind"] for violation in catalog.require("check_invariants")["violations"]] == ["lost_file"]
+
+
 def test_read_errors_alone_do_not_make_a_file_lost(catalog):
     (file_id,) = archive_files(catalog, [(1, 4)])
     report_loss(catalog, 1)
     catalog.stage("/0")
-    for _ in range(2):
-        mount = catalog.mount(4, "read")
-        catalog.require("report_read_failure", mount_id=mount["mount_id"], file_id=file_id, position=10,
-                        is_data_wrong=False, message="Input/output error")
-        catalog.unmount(mount)
-    locality = catalog.look_up("/0")["locality"]
+    report_read_errors(catalog, 4, file_id)
+    check_listed_locality(catalog, "unavailable")
+    report_wrong_data(catalog, 4, file_id, "read")
+    check_listed_locality(catalog, "lost")
+    report_read_errors(catalog, 4, file_id)
+    check_listed_locality(catalog, "lost")
     catalog.delete("/0")
-    with known_bugs.check_promise():
-        assert locality == "unavailable"

@@ -88,3 +88,22 @@ def test_migration_to_fewer_copies_repairs_a_corrupt_remaining_copy(cluster):
     assert [len(get_copies(cluster, path)) for path in contents] == [1, 1, 1]
     cluster.evict(list(contents))
     assert cluster.recall(list(contents)) == contents
+
+
+@pytest.mark.settings(catalog_members=1, tape_copies=1)
+@pytest.mark.parametrize("repair", ["recall", "put"])
+def test_file_with_only_read_errors_is_listed_but_not_lost(cluster, tmp_path, repair):
+    contents = write_evicted_files(cluster, file_count=1)
+    tape = get_copies(cluster, "/data/0")[0].tape
+    with cluster.arm_fault_point(f"drive.file_read_error.{tape}", "error", "tape"):
+        cluster.stage(list(contents))
+        (file,) = wait_until(lambda: cluster.run_fta_json("lost"))
+        assert (file["locality"], cluster.get_locality("/data/0")) == ("unavailable", "UNAVAILABLE")
+        assert cluster.list_alarm_sources("see `fta lost`")
+        if repair == "put":
+            (tmp_path / "source").mkdir()
+            (tmp_path / "source/0").write_bytes(contents["/data/0"])
+            cluster.run_fta("put", "--force", "-r", tmp_path / "source", "/data")
+            assert cluster.read_file("/data/0") == contents["/data/0"]
+    assert cluster.recall(list(contents)) == contents
+    wait_until(lambda: not cluster.run_fta_json("lost"))

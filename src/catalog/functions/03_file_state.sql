@@ -43,10 +43,18 @@ SELECT *, copy_pool_ids IS NOT NULL is_migrating,  -- See class_migrations.sql.
        (SELECT count(*) > 0 FROM recall_jobs WHERE file_id = files.file_id) has_recall_job
 FROM files;
 
--- True if a copy is healthy, or salvageable and not yet found damaged.
+-- True if the file has data but no replica, and each tape copy, if any, is absent or has failed its reads.
+CREATE FUNCTION have_all_copies_failed(id bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT size > 0 AND is_on_disk IS NULL FROM file_conditions WHERE has_key(file_id, id))
+         AND NOT EXISTS (SELECT FROM tape_copies WHERE has_key(file_id, id) AND NOT (is_damaged OR is_absent));
+END $$;
+
+-- True unless each copy is absent or has wrong bytes. An I/O error proves neither.
 CREATE FUNCTION may_have_intact_copy(id bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM tape_copies WHERE has_key(file_id, id) AND NOT (is_damaged OR is_absent));
+  RETURN EXISTS (SELECT FROM tape_copies
+                 WHERE has_key(file_id, id) AND NOT (is_absent OR (is_damaged AND has_wrong_data IS NOT FALSE)));
 END $$;
 
 -- For a migrating file, whose further copies do not count.

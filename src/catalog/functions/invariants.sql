@@ -37,7 +37,7 @@ WHERE CASE WHEN tapes.pool_id IS DISTINCT FROM required.pool_id AND (is_archived
 UNION ALL
 SELECT 'lost_file', file_id::text, get_path(file_id) || ' has no replica and no healthy tape copy'
 FROM files_without_replica
-WHERE get_locality(file_id) = 'lost' AND get_path(file_id) IS NOT NULL
+WHERE have_all_copies_failed(file_id) AND get_path(file_id) IS NOT NULL
 UNION ALL
 SELECT 'tape_totals', name,
        format('it records %s files, %s bytes and the end %s; its segments are %s, %s and %s', live_file_count,

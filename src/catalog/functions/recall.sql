@@ -79,10 +79,10 @@ BEGIN
   IF (request->'is_data_wrong')::boolean OR is_second_error
      OR ((mount.kind = 'verify' OR is_prefetch) AND tape.failed_drive_id IS NOT NULL
          AND tape.read_error_file_id = file.file_id AND tape.read_error_mount_id <> mount.mount_id) THEN
-    IF NOT segment.is_damaged THEN
-      UPDATE segments SET is_damaged = true WHERE file_id = file.file_id AND copy_number = segment.copy_number;
-      PERFORM start_sweep(mount.tape_id);
-    END IF;
+    UPDATE segments
+    SET is_damaged = true, has_wrong_data = has_wrong_data IS TRUE OR (request->'is_data_wrong')::boolean
+    WHERE file_id = file.file_id AND copy_number = segment.copy_number;
+    IF NOT segment.is_damaged THEN PERFORM start_sweep(mount.tape_id); END IF;
     IF failure_count IS NOT NULL THEN PERFORM queue_recalls(ARRAY[file.file_id], true); END IF;
     PERFORM reconcile_locked_files(ARRAY[file.file_id]);
   ELSIF is_prefetch THEN  -- Nothing else would read the copy again.

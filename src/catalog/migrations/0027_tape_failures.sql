@@ -11,3 +11,6 @@ CREATE TABLE erase_permits (
   incarnation bigint NOT NULL,
   has_ended boolean NOT NULL DEFAULT false
 );
+
+-- Of a damaged segment: false if its reads have only failed with I/O errors. Null if the cause was not recorded.
+ALTER TABLE segments ADD has_wrong_data boolean;
