@@ -1,3 +1,6 @@
+#include <future>
+
+#include "common/fault_point.h"
 #include "tape/test_support.h"
 
 namespace fta::tape {
@@ -25,6 +28,26 @@ TEST_F(RemovedCartridgeTest, FormerHolderKeepsTheMemoryOfItsSuccessor) {
   EXPECT_TRUE(former_holder->unload());
   EXPECT_EQ(make_loaded_drive()->read_memory(), new_memory);
 }
+
+#ifdef FTA_FAULT_INJECTION
+TEST_F(RemovedCartridgeTest, LoadWaitsForTheMemoryWriteOfAFormerHolder) {
+  const auto former_holder = make_loaded_drive();
+  const std::string fault_path = directory / "drive.before_memory_write.drive-0";
+  set_fault_directory(directory);
+  ASSERT_TRUE(replace_file(fault_path, "pause"));
+  auto unload = std::async(std::launch::async, [&] { return former_holder->unload(); });
+  while (!std::filesystem::exists(fault_path + ".reached")) {
+    ASSERT_EQ(unload.wait_for(Seconds(0.01)), std::future_status::timeout);
+  }
+  std::filesystem::remove(tape_path);
+  SimulatedDrive successor("drive-1", directory, {.mount_s = 0, .unmount_s = 0});
+  const Status load = successor.load("T", kCapacityBytes, 0, {});
+  std::filesystem::remove(fault_path);
+  EXPECT_TRUE(unload.get());
+  ASSERT_EQ(get_error_code(load), ErrorCode::timeout);
+  EXPECT_TRUE(successor.load("T", kCapacityBytes, 0, {}));
+}
+#endif
 
 }  // namespace
 }  // namespace fta::tape

@@ -15,6 +15,22 @@ constexpr int64_t kWritebackBytes = 8 << 20;
 constexpr int64_t kCachedBytes = 8 * kWritebackBytes;  // Behind a streaming head.
 constexpr int64_t kStoredPositionStepCount = 1000;     // Resolution of the head position that survives a crash.
 
+// The bytes of the memory file on which drives take shared locks, which end with their process.
+constexpr off_t kRequestLockOffset = 0;      // Held while a drive waits for the cartridge.
+constexpr off_t kMemoryWriteLockOffset = 1;  // See store_state.
+
+Status set_byte_lock(const File& file, off_t offset, int16_t type) {
+  struct flock request = {.l_type = type, .l_start = offset, .l_len = 1};
+  if (::fcntl(file.get_descriptor(), F_OFD_SETLK, &request) != 0) return make_system_error("lock", file.get_path());
+  return {};
+}
+
+// Ignores the locks that were taken through `file` itself.
+bool is_byte_locked(const File& file, off_t offset) {
+  struct flock probe = {.l_type = F_WRLCK, .l_start = offset, .l_len = 1};
+  return ::fcntl(file.get_descriptor(), F_OFD_GETLK, &probe) == 0 && probe.l_type != F_UNLCK;
+}
+
 }  // namespace
 
 SimulatedDrive::SimulatedDrive(std::string name, std::filesystem::path library_directory, const TapeSettings& settings,
@@ -34,19 +50,18 @@ Status SimulatedDrive::load(const std::string& tape_name, int64_t capacity_bytes
   return status;
 }
 
-// The request is a shared lock on the memory file, so it ends with the process that made it.
 Status SimulatedDrive::acquire_cartridge(const std::string& tape_name, double timeout_s, const std::stop_token& stop) {
   FTA_TRY(create_synced_directories(library_directory_));
   tape_file_ = FTA_TRY(File::open(get_tape_path(library_directory_, tape_name), O_RDWR | O_CREAT));
   memory_file_ = FTA_TRY(File::open(get_memory_path(library_directory_, tape_name), O_RDWR | O_CREAT));
-  if (FTA_TRY(tape_file_.try_lock())) return {};
+  const auto try_acquire = [&]() -> Result<bool> {
+    return FTA_TRY(tape_file_.try_lock()) && !is_byte_locked(memory_file_, kMemoryWriteLockOffset);
+  };
+  if (FTA_TRY(try_acquire())) return {};
   const File request_file = FTA_TRY(File::open(memory_file_.get_path(), O_RDONLY));
-  struct flock request = {.l_type = F_RDLCK};
-  if (::fcntl(request_file.get_descriptor(), F_OFD_SETLK, &request) != 0) {
-    return make_system_error("lock", request_file.get_path());
-  }
+  FTA_TRY(set_byte_lock(request_file, kRequestLockOffset, F_RDLCK));
   const double deadline_s = clock_.get_time_s() + timeout_s;
-  while (!FTA_TRY(tape_file_.try_lock())) {
+  while (!FTA_TRY(try_acquire())) {
     if (clock_.get_time_s() >= deadline_s) {
       return make_error(ErrorCode::timeout, "another drive has held tape {} for {} s", tape_name, timeout_s);
     }
@@ -72,10 +87,7 @@ Status SimulatedDrive::complete_load() {
   return make_error(ErrorCode::io_error, "drive {}: injected mount error", name_);
 }
 
-bool SimulatedDrive::is_cartridge_requested() const {
-  struct flock probe = {.l_type = F_WRLCK};
-  return ::fcntl(memory_file_.get_descriptor(), F_OFD_GETLK, &probe) == 0 && probe.l_type != F_UNLCK;
-}
+bool SimulatedDrive::is_cartridge_requested() const { return is_byte_locked(memory_file_, kRequestLockOffset); }
 
 Status SimulatedDrive::unload() {
   Status status = complete_command(clock_.get_time_s(), get_locate_s(position_) + settings_.unmount_s).and_then([&] {
@@ -186,11 +198,10 @@ std::optional<CartridgeMemory> SimulatedDrive::read_memory() const {
 }
 
 Status SimulatedDrive::write_memory(const CartridgeMemory& memory) {
-  FTA_TRY(get_end_of_data());  // See store_head_position.
   {
     const std::scoped_lock lock(state_mutex_);
     state_.memory = memory;
-    FTA_TRY(write_cartridge_state(memory_file_, state_));
+    FTA_TRY(store_state());
   }
   return memory_file_.sync();
 }
@@ -210,11 +221,22 @@ Status SimulatedDrive::move_head(int64_t position) {
 }
 
 Status SimulatedDrive::store_head_position(std::optional<int64_t> position) {
-  // The lock of a tape file that has left the library excludes no drive, so the memory file can be a successor's.
-  if (!get_end_of_data()) return {};
   const std::scoped_lock lock(state_mutex_);
   state_.head_position = position;
-  return write_cartridge_state(memory_file_, state_);
+  const Status status = store_state();
+  return !status && get_end_of_data() ? status : Status{};  // A cartridge that has left the library can still move.
+}
+
+// The lock of a tape file that has left the library excludes no drive, so the memory file can be a successor's. A load
+// waits for the byte lock, so a write that has passed the check precedes the successor's first access.
+Status SimulatedDrive::store_state() {
+  FTA_TRY(set_byte_lock(memory_file_, kMemoryWriteLockOffset, F_RDLCK));
+  Status status = get_end_of_data().and_then([&](int64_t) {
+    FTA_FAULT_POINT(("drive.before_memory_write." + name_).c_str());
+    return write_cartridge_state(memory_file_, state_);
+  });
+  FTA_TRY(set_byte_lock(memory_file_, kMemoryWriteLockOffset, F_UNLCK));
+  return status;
 }
 
 double SimulatedDrive::get_locate_s(int64_t distance_bytes) const {

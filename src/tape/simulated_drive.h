@@ -45,6 +45,7 @@ class SimulatedDrive final : public TapeDrive {
   Result<int64_t> check_data_before_head() const;
   Status move_head(int64_t position);
   Status store_head_position(std::optional<int64_t> position);
+  Status store_state();  // Requires state_mutex_.
   double get_locate_s(int64_t distance_bytes) const;
   double get_transfer_s(size_t byte_count) const;
   bool is_fault_injected(const char* point) const;
