@@ -13,5 +13,6 @@ for R7 after a transient error.
 
 **Test.** `test_unreadable_cartridge_memory_hides_no_other_tape` in `tests/system/test_copy_evidence.py`.
 
-**Still open.** The scan does not report the finding to the catalog, so the status has no alarm while no mount needs the
-tape. No fix was attempted. `test_unreadable_cartridge_memory_raises_an_alarm` is the expected failure.
+**The alarm.** The scan did not report the finding to the catalog, so the status had no alarm while no mount needed the
+tape. It now stores each change of the error in `tapes.scan_error`; the servers share their scans, so an alarm of the
+scanning server would outlast the repair. No cost. The test is `test_unreadable_cartridge_memory_raises_an_alarm`.

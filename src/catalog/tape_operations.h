@@ -67,13 +67,14 @@ struct TapeInfo {
   std::vector<DriveId> failed_drive_ids;  // Of its last consecutive failed mounts, newest first.
   int write_failure_count = 0;            // Write and erase sessions that failed since a segment was last recorded.
   bool is_foreign = false;                // See ReportForeignCartridge.
+  std::optional<std::string> scan_error;  // See ReportScanError.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths,
              past_end_positions, end_position, live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes,
              is_scratch, is_full, is_repacking, is_disabled, is_disputed, intact_length, oldest_delete_at_s,
              tail_since_s, retry_at_s, failed_drive_id, verified_at_s, verify_position, first_dead_position,
              repack_position, prefix_delete_at_s, last_purge_at_s, is_retired, last_purge_uptime_s,
              oldest_delete_uptime_s, tail_since_uptime_s, has_read_backs, is_repack_requested, lost_bytes,
-             failed_drive_ids, write_failure_count, is_foreign)
+             failed_drive_ids, write_failure_count, is_foreign, scan_error)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };
@@ -181,6 +182,14 @@ struct ReportForeignCartridge {
   int64_t generation = 0;
   bool is_foreign = false;
   FTA_FIELDS(ReportForeignCartridge, tape_id, generation, is_foreign)
+};
+
+// Records why a scan could not read the cartridge, which raises an alarm. Without `error`, ends that alarm.
+struct ReportScanError {
+  FTA_OPERATION(report_scan_error, single, Empty)
+  TapeId tape_id;
+  std::optional<std::string> error;
+  FTA_FIELDS(ReportScanError, tape_id, error)
 };
 
 struct ArchiveJob {

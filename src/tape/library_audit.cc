@@ -199,6 +199,8 @@ Status resolve_catalog_conflict(node::NodeContext& context, TapeId tape_id, cons
 Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
   return visit_tapes(context.get_catalog(), library, [&](const TapeInfo& tape) -> Status {
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context, library, tape));
+    const auto error = finding.kind == Kind::inaccessible ? std::optional(finding.detail) : std::nullopt;
+    if (error != tape.scan_error) FTA_TRY(context.get_catalog().call(catalog::ReportScanError{tape.tape_id, error}));
     const bool is_foreign = is_foreign_cartridge(context, finding);
     if (is_foreign != tape.is_foreign && finding.kind != Kind::inaccessible) {
       if (is_foreign) spdlog::error("{}", finding.detail);

@@ -19,7 +19,7 @@ HARMLESS_OPERATIONS = {
         check_resumed_read check_cleanup_delete list_erase_permits""",
     "is a report that the next one replaces, or that expires": """
         get_node_changes report_drives send_heartbeat store_reports sync_drives raise_disk_alarm record_cut_read
-        record_failed_replacement""",
+        record_failed_replacement report_scan_error""",
     "is fenced by its term, mount or generation, and checks its facts under their locks": """
         acquire_leadership apply_decisions expire_records get_scheduler_view reroute_recalls begin_term begin_mount
         claim_archive_jobs defer_archive_job end_mount get_prefetch_offer get_recall_jobs record_segments

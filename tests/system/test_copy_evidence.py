@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-import known_bugs
 from harness import wait_until
 from test_tape_recovery import (count_tapes_containing, flip_bit, get_copies, get_server_names, get_tape_path,
                                 replace_first_library, write_evicted_files, write_files)
@@ -65,8 +64,7 @@ def test_unreadable_cartridge_memory_hides_no_other_tape(cluster):
     assert [(violation["kind"], violation["subject"]) for violation in violations] == [("unreadable_tape", first_tape)]
 
 
-@known_bugs.expect_failure("X33: a cartridge that the scan cannot read has no alarm until a mount needs it")
-@pytest.mark.settings(catalog_members=1)
+@pytest.mark.settings(catalog_members=1, library_scan_interval_s=2)
 def test_unreadable_cartridge_memory_raises_an_alarm(cluster):
     write_evicted_files(cluster, file_count=1)
     tape = get_copies(cluster, "/data/0")[0].tape
@@ -75,8 +73,9 @@ def test_unreadable_cartridge_memory_raises_an_alarm(cluster):
     make_memory_unreadable(cluster, tape)
     cluster.start(*servers)
     wait_until(lambda: any(f"cannot scan tape {tape}" in cluster.read_log(name) for name in servers))
-    with known_bugs.check_promise():
-        wait_until(lambda: cluster.list_alarm_sources(tape), 3, "the alarm")
+    assert cluster.list_alarm_sources(f"could not read tape {tape}")
+    get_tape_path(cluster, tape).with_suffix(".memory").rmdir()
+    wait_until(lambda: not cluster.list_alarm_sources(tape), description="the end of the alarm")
 
 
 def test_migration_to_fewer_copies_repairs_a_corrupt_remaining_copy(cluster):

@@ -38,6 +38,12 @@ BEGIN
   RETURN report_tape_loss(request || '{"intact_length": 0, "has_salvageable_data": true}');
 END $$;
 
+CREATE FUNCTION report_scan_error(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE tapes SET scan_error = request->>'error' WHERE has_key(tape_id, (request->>'tape_id')::int);
+  RETURN '{}';
+END $$;
+
 -- The alarm of a failing tape ends once no work has needed the tape for alarm_lifetime_s.
 CREATE FUNCTION list_tape_alarms() RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$
 DECLARE alarm_lifetime_s CONSTANT float8 := 30;
@@ -52,5 +58,8 @@ BEGIN
         AND (get_time() < retry_at_s + alarm_lifetime_s OR (SELECT true FROM mounts WHERE tape_id = tapes.tape_id))
   UNION ALL
   SELECT format('the cartridge of tape %s is another cluster''s, and is not used; move it out of the library', name)
-  FROM tapes WHERE is_foreign AND NOT is_removed;
+  FROM tapes WHERE is_foreign AND NOT is_removed
+  UNION ALL
+  SELECT format('the last scan of its library could not read tape %s: %s', name, scan_error)
+  FROM tapes WHERE scan_error IS NOT NULL AND NOT is_disabled;
 END $$;

@@ -14,3 +14,6 @@ CREATE TABLE erase_permits (
 
 -- Of a damaged segment: false if its reads have only failed with I/O errors. Null if the cause was not recorded.
 ALTER TABLE segments ADD has_wrong_data boolean;
+
+ALTER TABLE tapes ADD scan_error text;
+CREATE INDEX ON tapes ((scan_error IS NOT NULL)) WHERE scan_error IS NOT NULL;
