@@ -12,3 +12,8 @@ unasked was rejected, because that class could have fewer copies. The original s
 file now waits for `tape add`, under the alarm of a pool without tapes.
 
 **Test.** `test_pool_of_a_lost_file_is_not_removed` in `tests/catalog/test_removed_media.py`.
+
+**Files that were already stranded.** No command could add a tape to the pool that they waited for. Migration 0027 restores
+each removed class of a lost or queued file as `restored-class-ID`, and its removed pools as `restored-pool-ID`. The file is
+then in the state that the refusal leaves: it waits for `tape add`, under an alarm. The test is
+`test_upgrade_restores_the_removed_pool_of_a_lost_file`.
