@@ -14,3 +14,10 @@ others, so it only pauses while a file is blocked. The cost: up to a tenth of th
 reach a live node.
 
 **Test.** `tests/system/test_tape_progress.py` and `src/tape/buffer_link_test.cc`.
+
+**A path that passes probes but no data.** With a firewall rule that drops only large packets, the server kept an archive
+job for good: each fetch timed out, and the same mount claimed the job again. A recall did move in that run, without an
+alarm. A transfer step that fails after at least three quarters of `idle_timeout_s` now pauses the server's drives, under an
+alarm. The flag is set before the mount ends, or the drive would get the work back. Cost: 6 s and a mount cycle of the
+server's drive time for each timeout. The server then takes work again, so a file can still be delayed by a few timeouts.
+The test is `tests/system/test_tape_data_path.py`.

@@ -163,8 +163,9 @@ void ArchiveFeed::fetch_files(const std::stop_token& stop) {
     file->records.abort(status.error());
     const bool is_blocked = mount_.buffer_monitor.are_unreachable(job.replicas);
     if (is_blocked) mount_.buffer_monitor.record_blocked_work();
-    const double delay_s = std::min(is_blocked ? BufferLink::kMaxRetryDelayS : kMaxRetryDelayS,
-                                    std::ldexp(kFirstRetryDelayS, job.attempt_count));
+    const double delay_s =
+        std::min(is_blocked || mount_.buffer_monitor.is_stalled() ? BufferLink::kMaxRetryDelayS : kMaxRetryDelayS,
+                 std::ldexp(kFirstRetryDelayS, job.attempt_count));
     const auto deferred =
         mount_.call(catalog::DeferArchiveJob{mount_.order.mount_id, job.file_id, job.copy_number, delay_s});
     if (!deferred) return set_error(deferred.error());
@@ -174,11 +175,15 @@ void ArchiveFeed::fetch_files(const std::stop_token& stop) {
 Status ArchiveFeed::fetch_file(ClaimedFile& file, const std::stop_token& stop) {
   const catalog::ArchiveJob& job = file.job;
   // The drive would wait for the timeout of each replica.
-  if (mount_.buffer_monitor.are_unreachable(job.replicas)) {
+  BufferMonitor& monitor = mount_.buffer_monitor;
+  if (monitor.are_unreachable(job.replicas) || monitor.is_stalled()) {
     return make_error(ErrorCode::unavailable, "no buffer node with a replica answers");
   }
-  const auto reader = FTA_TRY(mount_.replicas.open_bulk_reader({job.file_id, job.size, job.adler32}, job.replicas));
-  const ByteSource payload = make_part_source([&] { return reader->read(); });
+  const auto reader = FTA_TRY(monitor.run_transfer_step([&] {
+    return mount_.replicas.open_bulk_reader({job.file_id, job.size, job.adler32}, job.replicas);
+  }));
+  const ByteSource payload =
+      make_part_source([&] { return monitor.run_transfer_step([&] { return reader->read(); }); });
   int64_t offset = file.stream_offset;
   for (SegmentEncoder encoder(file.header); !encoder.is_finished();) {
     {

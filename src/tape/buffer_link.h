@@ -27,6 +27,8 @@ class BufferLink {
       : confirmation_s_(settings.lease_timeout_s + 4 * settings.heartbeat_interval_s),
         suspension_s_(kMinSuspensionS + settings.get_cycle_s()) {}
 
+  double get_suspension_s() const { return suspension_s_; }
+
   State update_state(const Observation& observation, double now_s) {
     if (observation.unreachable_count == 0) {
       unreachable_since_s_ = INFINITY;

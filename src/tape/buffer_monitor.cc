@@ -1,10 +1,16 @@
 #include "tape/buffer_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 namespace fta::tape {
 namespace {
 
 constexpr double kProbeIntervalS = 5;
 constexpr size_t kMaxListedNodeCount = 3;
+constexpr double kMinStallFraction = 0.75;     // Of the I/O timeout. The buffer node's own timeout can come first.
+constexpr double kStallAlarmTimeoutCount = 4;  // Covers the time to the next failure, which takes one for each replica.
+constexpr const char* kStallAlarm =
+    "the server's transfers to or from buffer nodes time out; its drives pause after each timeout";
 
 }  // namespace
 
@@ -12,6 +18,12 @@ bool BufferMonitor::are_unreachable(const std::vector<catalog::ReplicaLocation>&
   return !replicas.empty() && std::ranges::all_of(replicas, [&](const catalog::ReplicaLocation& replica) {
     return router_.get_distance(replica.node_id) == buffer::Distance::unreachable;
   });
+}
+
+void BufferMonitor::record_failed_step(double duration_s) {
+  if (duration_s < kMinStallFraction * io_timeout_s_) return;
+  if (!is_stalled()) spdlog::warn(kStallAlarm);
+  stalled_at_s_ = get_monotonic_s();
 }
 
 bool BufferMonitor::update_suspension() {
@@ -46,6 +58,8 @@ bool BufferMonitor::update_suspension() {
 
 std::optional<std::string> BufferMonitor::get_alarm() const {
   const std::scoped_lock lock(mutex_);
+  const double lifetime_s = link_.get_suspension_s() + kStallAlarmTimeoutCount * io_timeout_s_;
+  if (!alarm_ && get_monotonic_s() < stalled_at_s_ + lifetime_s) return kStallAlarm;
   return alarm_;
 }
 

@@ -12,11 +12,10 @@ Error make_buffer_error(const Error& error) { return {ErrorCode::unavailable, "b
 
 }  // namespace
 
-Delivery::Delivery(TaskPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks, const catalog::RecallJob& job)
-    : job_(job) {
-  const auto task = std::make_shared<std::packaged_task<Status()>>([this, &replicas, &chunks] {
+Delivery::Delivery(TaskPool& workers, const Mount& mount, const catalog::RecallJob& job) : job_(job) {
+  const auto task = std::make_shared<std::packaged_task<Status()>>([this, &mount] {
     const ProgressWatch watch("the delivery of a recalled file", Waits::exempt);
-    Status status = deliver_file(replicas, chunks);
+    Status status = deliver_file(mount);
     if (!status) records_.abort(status.error());
     return status;
   });
@@ -34,9 +33,13 @@ bool Delivery::wait_until_finished(double timeout_s) const {
   return result_.wait_for(Seconds(timeout_s)) == std::future_status::ready;
 }
 
-Status Delivery::deliver_file(buffer::ReplicaClient& replicas, ChunkPool& chunks) {
+Status Delivery::deliver_file(const Mount& mount) {
+  ChunkPool& chunks = mount.chunks;
+  const auto run_step = [&](const auto& step) {
+    return mount.buffer_monitor.run_transfer_step(step).map_error(make_buffer_error);
+  };
   const catalog::Segment& segment = job_.segment;
-  auto opened = replicas.open_writer({segment.file_id, segment.size, segment.adler32}, job_.space_class);
+  auto opened = mount.replicas.open_writer({segment.file_id, segment.size, segment.adler32}, job_.space_class);
   reservation_promise_.set_value(opened ? Status{} : tl::unexpected(opened.error()));
   const auto writer = FTA_TRY(std::move(opened).map_error(make_buffer_error));
   std::string chunk;
@@ -46,10 +49,10 @@ Status Delivery::deliver_file(buffer::ReplicaClient& replicas, ChunkPool& chunks
     return chunk;
   });
   FTA_TRY(read_segment(source, segment,
-                       [&](std::string_view block) { return writer->write(block).map_error(make_buffer_error); }));
+                       [&](std::string_view block) { return run_step([&] { return writer->write(block); }); }));
   chunks.return_chunk(std::move(chunk));
   FTA_FAULT_POINT("recall.after_read");
-  return writer->finish().map_error(make_buffer_error);
+  return run_step([&] { return writer->finish(); });
 }
 
 }  // namespace fta::tape

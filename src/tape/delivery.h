@@ -7,7 +7,7 @@
 #include "catalog/tape_operations.h"
 #include "common/progress.h"
 #include "common/task_pool.h"
-#include "tape/chunk_queue.h"
+#include "tape/mount.h"
 
 namespace fta::tape {
 
@@ -15,7 +15,7 @@ namespace fta::tape {
 // published. Destruction abandons the bytes that are not yet decoded.
 class Delivery {
  public:
-  Delivery(TaskPool& workers, buffer::ReplicaClient& replicas, ChunkPool& chunks, const catalog::RecallJob& job);
+  Delivery(TaskPool& workers, const Mount& mount, const catalog::RecallJob& job);
   ~Delivery();
 
   const catalog::RecallJob& get_job() const { return job_; }
@@ -35,7 +35,7 @@ class Delivery {
   }
 
  private:
-  Status deliver_file(buffer::ReplicaClient& replicas, ChunkPool& chunks);
+  Status deliver_file(const Mount& mount);
 
   const catalog::RecallJob job_;
   ChunkQueue records_;

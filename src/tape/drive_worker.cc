@@ -145,7 +145,7 @@ void DriveWorker::set_cut_off(bool is_cut_off) {
 
 void DriveWorker::update_faulty_flag() {
   const std::scoped_lock lock(mutex_);
-  drive_->set_faulty(is_cut_off_ || is_suspended());
+  drive_->set_faulty(is_cut_off_ || is_suspended() || buffer_monitor_.is_stalled());
 }
 
 void DriveWorker::run_assignments(const std::stop_token& shutdown) {
@@ -190,6 +190,7 @@ void DriveWorker::execute_assignment(const Assignment& assignment, const std::st
   } else if (mount.mounted.tape.tape_id) {
     health_.record_success();
   }
+  update_faulty_flag();  // Or the drive would get the work back on which it has just stalled.
   end_mount(mount.outcome, shutdown);
   // After a failure of the buffer the tape can stay. Otherwise its next mount must start from a fresh load.
   if (!status && status.error().code != ErrorCode::unavailable) unload();

@@ -119,7 +119,7 @@ class ReadSession {
   }
 
   void reserve_next() {
-    reserved_.emplace_back(workers_, mount_.replicas, mount_.chunks, queued_.front());
+    reserved_.emplace_back(workers_, mount_, queued_.front());
     if (prefetch_plan_) prefetch_plan_->remove_file(queued_.front().segment.file_id);
     queued_.pop_front();
     ++taken_job_count_;

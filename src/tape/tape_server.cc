@@ -59,7 +59,7 @@ class RunningTapeServer final : public TapeServer {
     request_sync();
     sync_thread_ = run_periodically(kMinSyncIntervalS, [this](const std::stop_token& stop) { follow_drives(stop); });
     monitor_thread_ = run_periodically(settings.heartbeat_interval_s, [this](const std::stop_token&) {
-      const bool is_cut_off = buffer_monitor_.update_suspension();
+      const bool is_cut_off = buffer_monitor_.update_suspension() || buffer_monitor_.is_stalled();
       for (auto& [drive_id, worker] : workers_) worker.set_cut_off(is_cut_off);
     });
     scan_thread_ = run_periodically(0, [&context, &library](const std::stop_token& stop) {
