@@ -8,8 +8,15 @@ repacked.
 **Cause.** A repack that had only lost files left kept its slot and its reserved space for ever.
 
 **Fix.** The sweep records each tape's `lost_bytes`. They reserve no space, a repack with nothing else holds no slot, and
-the alarm names `fta lost`. Still open: the tape itself is not erased until its lost files are deleted. An erase would
-destroy their only bytes, which a drive's errors may have marked damaged; moving them needs a copy without a checksum, which
-the buffer refuses.
+the alarm names `fta lost`. The tape is also truncated after its last lost file, which erases the deleted files behind it
+(`lost_prefixes.sql`). That does not apply to a repack that an operator requested, which would restart before the erase,
+nor if the lost file's trailer is unreadable, which the drive checks before it writes.
 
-**Test.** `src/scheduler/repack_starter_test.cc`; `tests/catalog/test_repack_admission.py` has the expected failure.
+**Still open.** Deleted files before a lost one. A write discards all that follows it, so the lost file must move first.
+A segment that fails with I/O errors cannot be copied, yet can be intact at the next read (X32): no fix keeps both P1 and
+the deadline. One with wrong bytes could be copied as it reads, but its checksum cannot show whether the drive or the tape
+is wrong, so erasing the original can destroy an intact file too.
+
+**Test.** `src/scheduler/repack_starter_test.cc`, `tests/catalog/test_lost_prefixes.py`, and
+`test_deleted_file_after_a_lost_file_is_erased` in `tests/system/test_lost_files.py`, which recalls the lost file afterwards.
+`tests/catalog/test_repack_admission.py` has the expected failure.

@@ -5,6 +5,7 @@ import os
 import pytest
 
 from harness import wait_until
+from test_tape_recovery import count_tapes_containing, flip_bit, get_copies, write_evicted_files
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 
@@ -39,3 +40,18 @@ def test_file_whose_replicas_are_corrupt_before_it_reaches_tape(cluster):
     cluster.write_file("/lost", b"replacement")
     assert cluster.run_fta_json("lost") == []
     wait_until(lambda: cluster.run_fta_json("status")["tape"]["lost_file_count"] == 0)
+
+
+@pytest.mark.settings(tape_copies=1, libraries=1, tape_servers=1, drives=1, reclaim_deadline_s=10)
+def test_deleted_file_after_a_lost_file_is_erased(cluster):
+    contents = write_evicted_files(cluster, file_count=4)
+    first_path, lost_path, deleted_path, live_path = sorted(contents, key=lambda path: get_copies(cluster, path))
+    copy = get_copies(cluster, lost_path)[0]
+    assert get_copies(cluster, live_path)[0].tape == copy.tape
+    flip_bit(cluster, copy.tape, copy.position + copy.length // 2)
+    cluster.stage([lost_path])
+    cluster.wait_for_locality([lost_path], ["LOST"])
+    cluster.run_fta("rm", first_path, deleted_path)
+    wait_until(lambda: count_tapes_containing(cluster, contents[deleted_path]) == 0, description="the erase")
+    flip_bit(cluster, copy.tape, copy.position + copy.length // 2)
+    assert cluster.recall([lost_path, live_path]) == {path: contents[path] for path in (lost_path, live_path)}

@@ -163,7 +163,9 @@ BEGIN
   UPDATE tapes SET generation = generation + 1, truncated_lengths = truncated_lengths || new_end_position,
                    past_end_positions = past_end_positions || end_position,
                    end_position = new_end_position, last_file_id = last_segment.file_id, intact_length = NULL,
-                   has_salvageable_data = false, is_full = is_retired,
+                   has_salvageable_data = false,
+                   -- The next repack is due at once, and would only move the new files again.
+                   is_full = is_retired OR (lost_bytes > 0 AND prefix_delete_at_s IS NOT NULL),
                    tail_since_s = coalesce(tail_since_s, get_time())
   WHERE has_key(tape_id, tape.tape_id);
   IF tape.is_repacking THEN  -- The dead bytes and their age stay until the tail is erased.
@@ -206,7 +208,7 @@ BEGIN
                           OR (is_retired AND CASE WHEN is_erased(tapes) THEN NOT is_retirement_complete
                                                   ELSE is_disabled OR NOT is_scratch END)) || disputed_ids;
   IF tape_ids = '{}' THEN RETURN make_item_count(0); END IF;
-  PERFORM check_tape_agreement(tape_ids), advance_retired_tapes(tape_ids);
+  PERFORM check_tape_agreement(tape_ids), advance_retired_tapes(tape_ids), keep_lost_prefixes(tape_ids);
   tape_ids := ARRAY(SELECT tape_id FROM tapes
                     WHERE has_any_key(tape_id, tape_ids)
                           AND CASE WHEN live_file_count = 0 THEN is_repacking OR NOT is_scratch

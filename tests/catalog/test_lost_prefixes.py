@@ -1,0 +1,35 @@
+"""What a reclaim may discard of a tape that has a lost or disputed file."""
+
+from test_disputes import set_disputes
+from test_full_pool import archive_files, get_tape
+from test_suffix_repack import delete_file, start_suffix_repack
+
+
+def test_dead_bytes_after_the_last_lost_file_are_reclaimed(catalog):
+    file_ids = [catalog.put(f"/{index}") for index in range(4)]
+    catalog.archive()
+    catalog.evict_all()
+    for index in (0, 2, 3):
+        delete_file(catalog, f"/{index}")
+    deleted_at_s = get_tape(catalog, 1)["oldest_delete_at_s"]
+    catalog.query("UPDATE segments SET is_damaged = true")
+    start_suffix_repack(catalog)
+    tape = get_tape(catalog, 1)
+    assert (tape["end_position"], tape["last_file_id"], tape["is_full"]) == (410, file_ids[1], True)
+    catalog.unmount(catalog.mount(1, "erase"))
+    start_suffix_repack(catalog)
+    tape = get_tape(catalog, 1)
+    assert (tape["generation"], tape["end_position"], tape["oldest_delete_at_s"]) == (2, 410, deleted_at_s)
+    delete_file(catalog, "/1")
+    assert get_tape(catalog, 1)["is_scratch"]
+
+
+def test_dead_bytes_after_a_disputed_file_can_hold_its_current_copy(catalog):
+    file_ids = archive_files(catalog, [(1, 4), (1, 4), (1, 4)])
+    delete_file(catalog, "/1")
+    end_position = get_tape(catalog, 1)["end_position"]
+    # A stale page has the position of the copy before its rewrite to the same tape.
+    catalog.query("UPDATE segments SET position = 1, length = 9 WHERE file_id = %s AND copy_number = 1", file_ids[2])
+    set_disputes(catalog, file_ids[2:])
+    start_suffix_repack(catalog)
+    assert get_tape(catalog, 1)["end_position"] == end_position
