@@ -1,11 +1,12 @@
 # The commit of each published figure
 
-The source changed after most measurements, and the machines to repeat them all were not available. 83fa71d is the latest source.
+The source changed after most measurements, and the machines to repeat them all were not available.
 
 | Commit | Sections of [performance.md](../docs/performance.md) |
 |---|---|
+| 7e00eed | Against 36844ca. `bench/catalog_failover.py` was part of those runs, but did not start without `psycopg2`, so the failover under load is unmeasured |
 | 83fa71d | The table of the catalog's failover |
-| 8f7dd00 | The lab's day at load 5; against earlier versions; 500 nodes; the backup's cost; machines of one core; recovery times |
+| 8f7dd00 | The lab's day at load 5; against earlier versions; 500 nodes; machines of one core; recovery times |
 | d16526f or e783f23 | The others, except the run on 500 machines, which is [earlier](large-run.md) |
 
 8f7dd00 adds to e783f23 the slow start of a term, three fixes of a member's recovery, the expiry of cached stage statuses, and the tape server's
