@@ -95,6 +95,8 @@ class Transfer {
     if (entry.is_directory) return make_error(ErrorCode::is_a_directory, "{} is a directory", call_.path);
     const bool is_exclusive = FTA_TRY(call_.forbids_overwrite());
     FTA_TRY(require_disk_copy(call_, entry));
+    // Checksums and redirects read the file again, and no reader has a reference between two passes (P4).
+    const std::jthread hold = entry.size > 0 ? call_.gateway.buffer.hold_file(entry) : std::jthread();
     FTA_TRY(verify_stored_file(entry, FTA_TRY(parse_caller_claims())));
     FTA_TRY(report_progress(0));
     return verify_destination(entry, FTA_TRY(send_file(entry, is_exclusive)));
@@ -308,24 +310,35 @@ class Transfer {
     const int status = response->get_head().status;
     if (status != 200 && status != 201 && status != 204) return make_status_error("PUT", status);
     if (!is_sent) return PutAnswer::before_body;
-    FTA_TRY(verify_put_response(entry, *response));
+    has_put_checksum_ = FTA_TRY(verify_put_response(entry, *response));
     return status == 200 && is_redirected ? PutAnswer::ambiguous : PutAnswer::stored;
   }
 
-  // Content-* fields describe the response's body. Other checksums must match `entry`, or that body if it has one.
-  Status verify_put_response(const catalog::Entry& entry, http::Stream& response) const {
+  // Returns whether the response has a checksum of `entry`. Any other must be that of its body; if the body is empty,
+  // only Content-* fields may describe it.
+  Result<bool> verify_put_response(const catalog::Entry& entry, http::Stream& response) const {
     constexpr size_t kMaxBodyBytes = 1 << 20;
-    http::Headers fields;
-    for (const auto& [name, value] : response.get_head().headers) {
-      if (!boost::istarts_with(name, "Content-")) fields.add(name, value);
+    const http::Headers headers = response.get_head().headers;
+    std::optional<std::string> body;
+    bool has_checksum = false;
+    for (const bool is_content_field : {false, true}) {
+      http::Headers fields;
+      for (const auto& [name, value] : headers) {
+        if (boost::istarts_with(name, "Content-") == is_content_field) fields.add(name, value);
+      }
+      const IntegrityClaims claims = FTA_TRY(http::parse_integrity_claims(fields, MessageKind::response_to_head));
+      const Status status = verify_stored_file(entry, claims);
+      if (status) {
+        has_checksum |= !claims.empty();
+        continue;
+      }
+      if (!body) body = response.read_response(kMaxBodyBytes).value_or(http::Response()).body;
+      http::DigestVerifier verifier(claims);
+      verifier.add_content(*body);
+      if ((body->empty() && !is_content_field) || !verifier.verify_content(compute_adler32(*body)))
+        return tl::unexpected(status.error());
     }
-    const IntegrityClaims claims = FTA_TRY(http::parse_integrity_claims(fields, MessageKind::response_to_head));
-    Status status = verify_stored_file(entry, claims);
-    if (status) return status;
-    const std::string body = response.read_response(kMaxBodyBytes).value_or(http::Response()).body;
-    http::DigestVerifier verifier(claims);
-    verifier.add_content(body);
-    return !body.empty() && verifier.verify_content(compute_adler32(body)) ? Status() : status;
+    return has_checksum;
   }
 
   // Compares all that HEAD reports with `entry`. A destination can refuse HEAD, as for a URL that is signed for PUT.
@@ -345,7 +358,7 @@ class Transfer {
     if (answer == PutAnswer::ambiguous && size.empty() && claims.empty()) {
       return make_error(ErrorCode::unavailable, "the destination redirected PUT, and HEAD does not confirm the file");
     }
-    return check_checksum_requirement(!claims.empty());
+    return check_checksum_requirement(has_put_checksum_ || !claims.empty());
   }
 
   Status verify_stored_file(const catalog::Entry& entry, const IntegrityClaims& claims) const {
@@ -367,6 +380,7 @@ class Transfer {
   http::ClientRequest remote_;
   const bool requires_checksum_;
   const bool sends_markers_;  // Otherwise the response begins after the copy, so that a failure has its own status.
+  bool has_put_checksum_ = false;
   int64_t transferred_bytes_ = 0;
   double next_marker_time_s_ = 0;
 };

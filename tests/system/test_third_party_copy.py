@@ -309,3 +309,34 @@ def test_push_that_is_cancelled_before_its_last_block_is_not_delivered(site, xro
     with cancel_copy_at(site, "read.before_confirm", directory, Destination=xrootd_url + directory):
         pass
     assert requests.get(xrootd_url + directory).content != b"content"
+
+
+def format_md5(content):
+    return hashlib.md5(content).hexdigest()
+
+
+@pytest.mark.parametrize("put_headers, copy_headers, expected_outcome", [
+    ({"Content-MD5": format_md5(b"other")}, UNVERIFIED, "failure"),
+    ({"Content-MD5": format_md5(b"")}, UNVERIFIED, "success"),
+    ({"Content-MD5": format_md5(b"")}, {}, "failure"),
+    ({"Content-MD5": format_md5(b"content")}, {}, "success"),
+    ({"Digest": DIGEST, "Content-MD5": format_md5(b"")}, {}, "success")])
+def test_response_to_put_alone_verifies_a_push(site, peer, directory, put_headers, copy_headers, expected_outcome):
+    site.write_file(directory, b"content")
+    peer.responses = {("PUT", "/file"): (201, put_headers, b""), "/file": (403, {}, b"")}
+    assert copy(site, directory, Destination=peer.url + "/file", **copy_headers).startswith(expected_outcome)
+
+
+def test_source_of_a_push_is_not_evicted_between_two_passes(site, peer, directory):
+    class ReleasingResponses(dict):
+        def get(self, key):
+            if key == ("HEAD", "/file"):
+                site.release("none", [directory])
+            return super().get(key)
+
+    site.write_file(directory, b"content")
+    site.wait_until_archived([directory])
+    peer.responses = ReleasingResponses({("PUT", "/file"): (201, {}, b""),
+                                         "/file": (200, {"Digest": f"md5={format_md5(b'content')}"}, b"content")})
+    assert copy(site, directory, Destination=peer.url + "/file") == "success: Created"
+    site.wait_for_locality([directory], ["TAPE"])
