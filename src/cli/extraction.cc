@@ -37,7 +37,7 @@ Status rename_unless_present(const File& file, const std::vector<fs::path>& path
   for (const fs::path& path : paths) {
     std::error_code ignored;
     const fs::file_status status = fs::symlink_status(path, ignored);
-    if (!fs::exists(status)) return rename_file(file.get_path(), path);
+    if (!fs::exists(status)) return rename_partial_file(file, path);
     if (fs::is_regular_file(status) && FTA_TRY(has_same_bytes(file, path))) return remove_file(file.get_path());
   }
   return make_error(ErrorCode::already_exists, "{} exists with other content", paths.back().string());

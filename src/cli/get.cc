@@ -2,6 +2,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "cli/link_conflicts.h"
 #include "cli/local_files.h"
 #include "cli/request_markers.h"
@@ -41,8 +43,19 @@ Result<bool> has_local_copy(client::Client& client, const fs::path& local_path, 
   return has_same_content(FTA_TRY(client.get_entry(remote.path)), *file);
 }
 
+// `put -r` of an interrupted download archives its partial files too.
+std::set<fs::path> list_partial_names(const RemoteTree& tree) {
+  std::set<fs::path> names;
+  for (const RemoteFile& file : tree.files) {
+    if (file.path.ends_with(kPartialSuffix)) names.insert(fs::path(file.path).filename());
+  }
+  return names;
+}
+
+// The partial file takes none of `reserved_names`.
 Status download_file(client::Client& client, const RemoteFile& remote, const fs::path& destination,
-                     const client::CallOptions& options, const std::function<void(int64_t)>& set_offset) {
+                     const std::set<fs::path>& reserved_names, const client::CallOptions& options,
+                     const std::function<void(int64_t)>& set_offset) {
   // Like cp, this replaces the target of a link, and keeps the permissions of the previous file.
   std::error_code error;
   const fs::file_status previous = fs::status(destination, error);
@@ -50,7 +63,8 @@ Status download_file(client::Client& client, const RemoteFile& remote, const fs:
   if (local_path.empty())
     return make_error(ErrorCode::invalid_argument, "{}: {}", destination.string(), error.message());
   // File ids name immutable content, so what an earlier command left under this name is a prefix of the same bytes.
-  const fs::path partial_path = get_partial_path(local_path, remote.file_id.value);
+  fs::path partial_path = get_partial_path(local_path, remote.file_id.value);
+  while (reserved_names.contains(partial_path.filename())) partial_path += kPartialSuffix;
   const File file = FTA_TRY(open_partial_file(partial_path, local_path));
   if (fs::exists(previous)) {
     fs::permissions(partial_path,
@@ -76,7 +90,7 @@ Status download_file(client::Client& client, const RemoteFile& remote, const fs:
   if (written_bytes > digest->size) FTA_TRY(mark_as_local(file.truncate(digest->size)));
   FTA_TRY(mark_as_local(file.check_deferred_writes()));
   FTA_TRY(mark_as_local(set_modification_time(file, remote.created_at_s)));
-  return mark_as_local(rename_file(partial_path, local_path));
+  return mark_as_local(rename_partial_file(file, local_path));
 }
 
 // Downloads what is on disk while the rest is recalled, and releases each recalled file after its download.
@@ -87,6 +101,7 @@ class TreeDownload {
                TransferBatch& batch)
       : session_(session),
         tree_(tree),
+        partial_names_(list_partial_names(tree)),
         job_count_(job_count),
         get_local_path_(std::move(get_local_path)),
         marker_directory_(std::move(marker_directory)),
@@ -133,7 +148,8 @@ class TreeDownload {
     for (const auto part : client::split_paths(staged_paths)) {
       auto request_id = session_.client.stage_files(part, kPinLifetimeS);
       if (!request_id && request_id.error().code == ErrorCode::permission_denied) {
-        FTA_TRY(report_missing_scope(part));
+        // Only GET tells whether another user's pin will bring a file back.
+        FTA_TRY(download_files(part, /*can_stage=*/false));
         continue;
       }
       request_ids.push_back(FTA_TRY(std::move(request_id)));
@@ -160,25 +176,22 @@ class TreeDownload {
     return batch_.run_transfer(path, 0, [&](const auto&) -> Result<bool> { return tl::unexpected(error); });
   }
 
-  Status report_missing_scope(std::span<const std::string> paths) {
-    for (const std::string& path : paths) {
-      FTA_TRY(
-          fail_file(path, {ErrorCode::permission_denied, "it is not on disk, and recalling it needs storage.stage"}));
-    }
-    return {};
-  }
-
-  // Files that were evicted meanwhile are left for the next round.
-  Status download_files(const std::vector<std::string>& paths) {
+  // With `can_stage`, files that are not on disk are left for the next round.
+  Status download_files(std::span<const std::string> paths, bool can_stage = true) {
     return run_in_parallel(paths.size(), job_count_, [&](size_t index) -> Status {
       const auto file = std::ranges::lower_bound(tree_.files, paths[index], {}, &RemoteFile::path);
       FTA_CHECK(file != tree_.files.end() && file->path == paths[index]);
       Status status = batch_.run_transfer(file->path, file->size, [&](const auto& set_offset) -> Result<bool> {
         const client::CallOptions options = session_.make_transfer_options(batch_.get_progress(), file->size);
-        FTA_TRY(download_file(session_.client, *file, get_local_path_(file->path), options, set_offset));
+        FTA_TRY(
+            download_file(session_.client, *file, get_local_path_(file->path), partial_names_, options, set_offset));
         return true;
       });
       if (status || status.error().code != ErrorCode::not_on_disk) return status;
+      if (!can_stage) {
+        return fail_file(file->path,
+                         {ErrorCode::permission_denied, "it is not on disk, and recalling it needs storage.stage"});
+      }
       const std::lock_guard lock(mutex_);
       offline_paths_.push_back(file->path);
       return {};
@@ -187,6 +200,7 @@ class TreeDownload {
 
   const Session& session_;
   const RemoteTree& tree_;
+  const std::set<fs::path> partial_names_;
   const int job_count_;
   const std::function<fs::path(const std::string&)> get_local_path_;
   const fs::path marker_directory_;

@@ -76,15 +76,17 @@ Status report_failures(client::Client& client, const std::vector<catalog::StageF
   return {};
 }
 
-// While the command waits for other files, a pin can expire or be released, and a replica's node can fail.
+// While the command waits for other files, a pin can end, a replica's node can fail, and another file can take a path.
 Status report_evicted_files(client::Client& client, const std::vector<std::string>& paths, Progress& progress) {
-  const auto localities = FTA_TRY(client.get_localities(paths));
   return run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
-    if (localities[index] && is_online(*localities[index])) return {};
     const auto entry = client.get_entry(paths[index]);
-    if (!entry && entry.error().is_retryable()) return tl::unexpected(entry.error());
-    Error error{ErrorCode::not_found,
-                "it was staged, but is no longer on disk under this path; its pin may have ended (--lifetime)"};
+    if (!entry && (entry.error().is_retryable() || entry.error().code == ErrorCode::unauthenticated))
+      return tl::unexpected(entry.error());
+    if (entry && !entry->is_directory && is_online(entry->locality) && (entry->is_pinned || entry->size == 0))
+      return {};
+    Error error{
+        ErrorCode::not_found,
+        "it was staged, but is no longer on disk and pinned under this path; its pin may have ended (--lifetime)"};
     if (entry && entry->is_pinned && entry->locality != catalog::Locality::lost) {
       error = {ErrorCode::unavailable, "it is pinned, but its replica is unavailable"};
     }

@@ -70,3 +70,32 @@ def test_get_keeps_an_archived_copy_of_a_marker(shared_cluster, directory, tmp_p
     for _ in range(2):
         shared_cluster.run_fta("get", "-r", directory, tmp_path)
         assert len(list(tmp_path.glob(".fta-stage-request-*"))) == 1
+
+
+def interrupt_download(cluster, path, local_path):
+    """Returns the partial file. The file size limit ends the command with SIGXFSZ."""
+    subprocess.run(["prlimit", "--fsize=1000", "--core=0", *build_command(cluster, "get", path, local_path)])
+    partial_path, = local_path.parent.iterdir()
+    return partial_path
+
+
+def test_archived_partial_file_is_downloaded_like_any_other(shared_cluster, directory, tmp_path):
+    content = os.urandom(2_000_000)
+    shared_cluster.write_file(f"{directory}/events", content)
+    partial_path = interrupt_download(shared_cluster, f"{directory}/events", tmp_path / "first/events")
+    shared_cluster.run_fta("put", "-r", tmp_path / "first", directory)
+    shared_cluster.run_fta("get", "-r", directory, tmp_path / "second")
+    contents = {path.name: path.read_bytes() for path in (tmp_path / "second").iterdir()}
+    assert contents.keys() == {"events", partial_path.name}
+    assert contents["events"] == content and contents[partial_path.name] == content[:1000]
+
+
+def test_get_fails_if_its_partial_file_is_replaced(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/events", bytes(2000))
+    local_path = tmp_path / "output/events"
+    partial_path = interrupt_download(shared_cluster, f"{directory}/events", local_path)
+    (tmp_path / "other").write_bytes(b"other")
+    hook = call_once_at("GET", "/events", lambda _: (tmp_path / "other").rename(partial_path))
+    with run_relay(shared_cluster, hook) as run_relayed:
+        result = run_relayed("get", f"{directory}/events", local_path)
+    assert result.returncode == 1 and "replaced or removed" in result.stderr and not local_path.exists()
