@@ -338,7 +338,9 @@ def test_removed_node_leaves_no_trace_and_can_rejoin(undrained_cluster):
 
 @pytest.mark.settings(buffer_nodes=2, buffer_capacity_bytes="20MB")
 def test_repack_of_cached_files_leaves_the_ingest_floor(cluster):
+    cluster.run_fta("drive", "down", "--all")  # With a file on tape, the repack headroom leaves space for only 17.
     contents = write_files(cluster, "/cached", 18, size=1_000_000, endpoint=0)
+    cluster.run_fta("drive", "up", "--all")
     cluster.wait_until_archived(list(contents))
     cluster.run_fta("drive", "down", "--all")
     cluster.run_fta("tape", "repack", *[row[0] for row in cluster.query_catalog("SELECT tape_name FROM tape_copies")])

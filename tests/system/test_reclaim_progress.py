@@ -106,6 +106,9 @@ def test_buffer_that_fills_while_a_library_is_down_leaves_space_to_repack(cluste
                                   pytest.param(500_000, marks=pytest.mark.settings(buffer_nodes=3))])
 def test_buffer_that_fills_without_a_leader_leaves_space_to_repack(cluster, size):
     contents = write_single_copy_files(cluster, size)
+    for index, endpoint in enumerate(cluster.endpoints):  # Each node learns `size` from a replica of its own.
+        cluster.write_file(f"/data/local-{index}", bytes(size), endpoint=endpoint)
+        cluster.evict([f"/data/local-{index}"])
     schedulers = cluster.get_node_names("scheduler")
     cluster.kill(*schedulers)
     cluster.fill_buffer(bytes(50_000))
@@ -138,9 +141,10 @@ def test_full_buffer_leaves_space_to_repack_files_of_half_a_node(cluster):
 
 
 @known_bugs.expect_failure("X81: a file is not repacked while no node can hold it beside one unarchived file")
-@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2, drives=2)
 def test_large_unarchived_file_leaves_space_to_repack(cluster):
     contents = write_single_copy_files(cluster, 500_000)
+    assert len(list_used_tapes(cluster)) == 1
     set_library_up(cluster, 1, False)
     cluster.write_file("/unarchived", bytes(600_000))
     with known_bugs.check_promise():
