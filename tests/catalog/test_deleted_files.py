@@ -1,9 +1,27 @@
 """A delete lists exactly the files that it deleted, however the purge batches them."""
 
+import pytest
+
+from test_suffix_repack import delete_file, start_suffix_repack
+
+
+def list_deleted_files(catalog, path):
+    delete_id = catalog.get_value("SELECT max(log_id) FROM delete_log WHERE paths = %s", [path])
+    return catalog.require("list_deleted_files", delete_id=delete_id)["files"]
+
 
 def list_deleted_ids(catalog, path):
-    delete_id = catalog.get_value("SELECT max(log_id) FROM delete_log WHERE paths = %s", [path])
-    return [file["file_id"] for file in catalog.require("list_deleted_files", delete_id=delete_id)["files"]]
+    return [file["file_id"] for file in list_deleted_files(catalog, path)]
+
+
+def count_copies(catalog, *paths):
+    return [len(list_deleted_files(catalog, path)[0]["copies"]) for path in paths]
+
+
+def archive_files(catalog, indexes):
+    for index in indexes:
+        catalog.put(f"/{index}")
+    catalog.archive()
 
 
 def purge_in_one_batch(session, term):
@@ -28,3 +46,37 @@ def test_delete_that_begins_during_a_purge_transaction_is_listed(catalog):
     purge_in_one_batch(catalog, catalog.term)
     assert {path: list_deleted_ids(catalog, path) for path in file_ids} == {
         path: [file_id] for path, file_id in file_ids.items()}
+
+
+@pytest.mark.parametrize("has_erase_mount", [False, True])
+def test_copy_in_a_truncated_suffix_is_listed_until_it_is_erased(catalog, has_erase_mount):
+    archive_files(catalog, range(5))
+    delete_file(catalog, "/3")
+    start_suffix_repack(catalog)
+    for path in ("/1", "/4"):  # The delete in the prefix stays unreclaimed, and precedes the last one in the suffix.
+        delete_file(catalog, path)
+    assert catalog.get_value("SELECT generation FROM tapes WHERE tape_id = 1") == 2
+    assert count_copies(catalog, "/1", "/3", "/4") == [2, 2, 2]
+    if has_erase_mount:
+        catalog.unmount(catalog.mount(1, "erase"))
+        assert count_copies(catalog, "/1", "/3", "/4") == [2, 1, 1]
+    archive_files(catalog, [5, 6])
+    delete_file(catalog, "/5")
+    assert count_copies(catalog, "/1", "/3", "/4", "/5") == [2, 1, 1, 2]
+
+    catalog.query("SELECT expire_purged_files('-infinity')")
+    assert count_copies(catalog, "/4") == [1]
+    catalog.query("SELECT expire_purged_files('infinity')")
+    assert catalog.get_value("SELECT count(*) FROM erased_suffixes") == 0
+
+
+def test_copy_in_a_lost_suffix_is_not_listed_after_the_truncation(catalog):
+    archive_files(catalog, range(3))
+    for path in ("/1", "/2"):
+        delete_file(catalog, path)
+    catalog.require("report_tape_loss", tape_id=1, generation=1, intact_length=410)
+    catalog.maintain()
+    assert catalog.get_value("SELECT generation FROM tapes WHERE tape_id = 1") == 2
+    assert count_copies(catalog, "/1", "/2") == [2, 1]
+    archive_files(catalog, [3])
+    assert count_copies(catalog, "/1", "/2") == [1, 1]

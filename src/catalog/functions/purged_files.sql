@@ -21,6 +21,21 @@ BEGIN
           (SELECT max(time_s) FROM unnest(delete_times_s) time_s), queued_file_ids, delete_times_s);
 END $$;
 
+-- A purge locks the tape before it takes its batch number, so later batches have only copies that were written since.
+CREATE FUNCTION record_erased_suffix() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO erased_suffixes
+  SELECT OLD.tape_id, least(OLD.end_position, OLD.intact_length), batch_number FROM purged_copies
+  ORDER BY batch_number DESC LIMIT 1 ON CONFLICT DO NOTHING;
+  RETURN NULL;
+END $$;
+-- The tail of a truncation is erased or overwritten, or a truncation clears the intact_length of a short tape.
+CREATE TRIGGER on_erased_suffix AFTER UPDATE OF end_position, tail_since_s ON tapes FOR EACH ROW
+  WHEN ((OLD.tail_since_s IS NOT NULL AND OLD.end_position = ANY (OLD.truncated_lengths)
+         AND (NEW.tail_since_s IS NULL OR NEW.end_position > OLD.end_position))
+        OR (OLD.intact_length IS NOT NULL AND NEW.intact_length IS NULL AND NEW.truncated_lengths <> '{}'))
+  EXECUTE FUNCTION record_erased_suffix();
+
 -- The path that the directory `id` had when `entry` of the log deleted it or one of its ancestors, or null.
 CREATE FUNCTION get_purged_path(id bigint, entry delete_log) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE max_depth CONSTANT int := 4096;  -- A stale page can close a cycle.
@@ -36,7 +51,8 @@ END $$;
 
 -- The files of `batch` that `entry` of the log deleted. Joins of arrays have no index, so they need hash joins. A tape
 -- still has a copy if its oldest unreclaimed delete is no later than the batch's. That includes the deletes that a
--- retirement left on it, unless it has been labelled since.
+-- retirement left on it, unless it has been labelled since. A truncation can leave an older delete in the
+-- prefix, so erased_suffixes must not cover the copy either.
 CREATE FUNCTION describe_purged_files(batch purged_copies, entry delete_log) RETURNS jsonb[] LANGUAGE plpgsql STABLE
 SET enable_hashjoin = on AS $$
 DECLARE named purged_names := (SELECT purged_names FROM purged_names WHERE has_key(batch_id, batch.batch_id));
@@ -55,6 +71,8 @@ BEGIN
            LATERAL (SELECT * FROM tapes WHERE tape_id = id LIMIT 1) tape
       WHERE least(oldest_delete_at_s, CASE end_position WHEN 0 THEN unerased_delete_at_s END) <= batch.deleted_at_s
             AND coalesce(position < intact_length, true) AND NOT is_removed
+            AND (SELECT position < min(start_position) FROM erased_suffixes
+                 WHERE tape_id = id AND last_batch_number >= batch.batch_number) IS NOT FALSE
       GROUP BY file_id)
     SELECT jsonb_build_object('file_id', file_id, 'path', path, 'size', size, 'copies', copies)
     FROM unnest(batch.file_ids, batch.sizes) file (file_id, size) JOIN paths USING (file_id)
@@ -109,5 +127,8 @@ BEGIN
   WHERE batch_number = ANY (ARRAY(SELECT batch_number FROM purged_copies ORDER BY batch_number LIMIT row_limit))
         AND uptime_s < cutoff_service_time_s;
   GET DIAGNOSTICS copy_row_count = ROW_COUNT;
+  DELETE FROM erased_suffixes
+  WHERE last_batch_number < coalesce((SELECT min(batch_number) FROM purged_copies),
+                                     (SELECT max(last_batch_number) + 1 FROM erased_suffixes));
   RETURN name_row_count + copy_row_count;
 END $$;
