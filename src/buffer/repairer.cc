@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "buffer/inventory.h"
+#include "catalog/repair_operations.h"
 #include "common/fault_point.h"
 
 namespace fta::buffer {
@@ -98,32 +99,50 @@ void Repairer::check_suspects(const std::stop_token& stop) {
   if (!undecided.empty()) sleep_for(2 * kRetryDelayS, stop);
 }
 
+// Only `corrupt` is evidence of wrong bytes. Any other error, such as EIO or EMFILE, can be transient, so it never
+// costs a file its last copy.
 Status Repairer::check_suspect(const ReplicaRecord& replica, const std::stop_token& stop) {
   Status verification = verify_replica(replica, INFINITY, stop);
-  // An I/O error can be transient, so it never costs a file its last copy.
-  if (!verification && verification.error().code == ErrorCode::io_error) {
-    FTA_TRY(check_other_copy(replica));
+  const auto is_resolved = [&] { return verification || verification.error().code == ErrorCode::cancelled; };
+  if (is_resolved()) return {};
+  std::optional<ReplicaId> verified_replica_id;
+  if (verification.error().code != ErrorCode::corrupt) {
+    const auto entry =
+        context_.get_catalog().call(catalog::LookUpEntry{.file_id = replica.file_id, .include_details = true});
+    if (!entry) return entry.error().code == ErrorCode::not_found ? Status() : tl::unexpected(entry.error());
+    verified_replica_id = find_other_readable_replica(replica, entry->replicas);
+    if (!verified_replica_id && std::ranges::none_of(entry->tape_copies, &catalog::TapeCopy::is_healthy)) {
+      return verification;
+    }
     verification = verify_replica(replica, INFINITY, stop);
+    if (is_resolved()) return {};
   }
-  if (verification || verification.error().code == ErrorCode::cancelled) return {};
+  FTA_FAULT_POINT("repair.before_report");
+  const ReplicaKey key{replica.replica_id, replica.file_id};
+  const Incarnation incarnation = context_.membership.get_incarnation();
+  if (verification.error().code == ErrorCode::corrupt) {
+    FTA_TRY(context_.get_catalog().call(catalog::ReportLostReplicas{incarnation, {key}}));
+  } else {
+    const bool is_removed =
+        FTA_TRY(context_.get_catalog().call(catalog::ReportUnreadableReplica{incarnation, key, verified_replica_id}));
+    if (!is_removed) return verification;
+  }
   spdlog::error("file_id={} quarantining replica {}: {}", replica.file_id, replica.replica_id,
                 verification.error().message);
-  FTA_FAULT_POINT("repair.before_report");
-  FTA_TRY(context_.get_catalog().call(
-      catalog::ReportLostReplicas{context_.membership.get_incarnation(), {{replica.replica_id, replica.file_id}}}));
   local_.table.mark_lost(replica.replica_id);
   ++local_.counters.lost_replica_count;
   return {};
 }
 
-// Succeeds if the file is deleted, has a healthy tape copy, or can be read in full from another node.
-Status Repairer::check_other_copy(const ReplicaRecord& replica) {
-  auto entry = context_.get_catalog().call(catalog::LookUpEntry{.file_id = replica.file_id, .include_details = true});
-  if (!entry) return entry.error().code == ErrorCode::not_found ? Status() : tl::unexpected(entry.error());
-  if (std::ranges::any_of(entry->tape_copies, &catalog::TapeCopy::is_healthy)) return {};
-  std::erase_if(entry->replicas, [&](const auto& location) { return location.replica_id == replica.replica_id; });
-  const auto reader = FTA_TRY(client_.open_reader(get_file_record(replica), entry->replicas, 0, replica.size));
-  return read_all(*reader, [](std::string_view) { return Status(); });
+// Returns the first of `locations`, other than `replica`, that can be read in full.
+std::optional<ReplicaId> Repairer::find_other_readable_replica(const ReplicaRecord& replica,
+                                                               const std::vector<catalog::ReplicaLocation>& locations) {
+  for (const catalog::ReplicaLocation& location : locations) {
+    if (location.replica_id == replica.replica_id) continue;
+    const auto reader = client_.open_reader(get_file_record(replica), {location}, 0, replica.size);
+    if (reader && read_all(**reader, [](std::string_view) { return Status(); })) return location.replica_id;
+  }
+  return std::nullopt;
 }
 
 // Takes no reference, so that it neither blocks an eviction nor counts as a use. Fails with `cancelled` if the replica

@@ -16,7 +16,8 @@ class Repairer {
   Status copy_replica(ReplicaId replica_id);
   void check_suspects(const std::stop_token& stop);
   Status check_suspect(const catalog::ReplicaRecord& replica, const std::stop_token& stop);
-  Status check_other_copy(const catalog::ReplicaRecord& replica);
+  std::optional<ReplicaId> find_other_readable_replica(const catalog::ReplicaRecord& replica,
+                                                       const std::vector<catalog::ReplicaLocation>& locations);
   Status verify_replica(const catalog::ReplicaRecord& replica, double rate_bytes_per_s, const std::stop_token& stop);
   void scrub_replicas(const std::stop_token& stop);
   void trim_quarantine();

@@ -28,7 +28,8 @@ HARMLESS_OPERATIONS = {
     "has a version, and changes nothing unless that is higher than the recorded one": "record_backup_inventory",
     "names ids that are never reused, and checks their state again": """
         abort_upload register_uploads replace_upload_replica evict_replicas poll_replica_notices publish_replica
-        report_lost_replicas request_replica_eviction resolve_replicas mark_node_ready register_drives""",
+        report_lost_replicas request_replica_eviction resolve_replicas mark_node_ready register_drives
+        report_unreadable_replica""",
     "can only stop or resume the work of processes, as a crash or a restart does": """
         expire_node revive_node register_node halt_cluster""",
 }

@@ -70,6 +70,40 @@ def test_stat_error_does_not_cost_the_last_replica(cluster):
     check_contents(cluster, contents, endpoint=0)
 
 
+@pytest.mark.settings(buffer_nodes=2)
+def test_concurrent_read_errors_do_not_cost_both_replicas(cluster):
+    cluster.run_fta("drive", "down", "--all")
+    contents = write_files(cluster, "/unreadable", 1, endpoint=0)
+    paths = [list_replica_files(cluster, f"buffer-{index}")[0] for index in range(2)]
+    saved_path = cluster.directory / "saved-replica"
+
+    def fail_reads_until_report(path, point):
+        os.link(path, saved_path)
+        loop_path = cluster.directory / "loop"
+        loop_path.symlink_to(path.name)
+        loop_path.replace(path)  # ELOOP, and never ENOENT.
+        cluster.run_fta("audit", check=False)
+        point.wait_until_reached()
+
+    def is_quarantined(index):
+        return os.path.lexists(cluster.get_data_directory(f"buffer-{index}") / "quarantine" / paths[index].name)
+
+    # Each node reads the other's replica in full before either report reaches the catalog.
+    with cluster.arm_fault_point("repair.before_report", "pause", node_names=["buffer-1"]) as second_point:
+        with cluster.arm_fault_point("repair.before_report", "pause", node_names=["buffer-0"]) as first_point:
+            fail_reads_until_report(paths[0], first_point)
+            saved_path.replace(paths[0])
+            fail_reads_until_report(paths[1], second_point)
+        wait_until(lambda: is_quarantined(0), description="the quarantine of the first replica")
+    log_path = cluster.directory / "logs" / "buffer-1.log"
+    wait_until(lambda: is_quarantined(1) or "retrying a repair" in log_path.read_text(),
+               description="the outcome of the second report")
+    assert not is_quarantined(1)
+    saved_path.replace(paths[1])
+    wait_for_two_replicas(cluster, 1)
+    check_contents(cluster, contents)
+
+
 def test_unlink_error_keeps_no_other_deleted_replica(cluster):
     cluster.run_fta("drive", "down", "--all")
     write_files(cluster, "/deleted", 20, size=1000, endpoint=0)

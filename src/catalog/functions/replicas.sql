@@ -136,6 +136,29 @@ BEGIN
   RETURN '{}';
 END $$;
 
+-- See repair_operations.h.
+CREATE FUNCTION report_unreadable_replica(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  id bigint := request->'replica'->>'file_id';
+  verified_id bigint := request->>'verified_replica_id';
+BEGIN
+  IF lock_incarnation(request) IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
+  PERFORM lock_files(ARRAY[id]);
+  IF is_file_disputed(id) THEN RETURN 'false'; END IF;
+  IF EXISTS (SELECT FROM located_replicas
+             WHERE has_key(file_id, id) AND bypass_index(replica_id) = verified_id AND is_available)
+     OR (SELECT is_safe_on_tape FROM file_safety WHERE has_key(file_id, id))
+     OR EXISTS (SELECT FROM tape_copies
+                WHERE has_key(file_id, id) AND is_healthy AND is_read_back AND NOT is_tape_disputed(tape_id)
+                      AND is_readable_cost(get_read_cost(tape_id))) THEN
+    PERFORM report_lost_replicas(request || jsonb_build_object('replicas', jsonb_build_array(request->'replica')));
+    RETURN 'true';
+  END IF;
+  PERFORM request_read_backs(array_agg(file_id), array_agg(tape_id)) FROM tape_copies
+  WHERE has_key(file_id, id) AND is_healthy;
+  RETURN 'false';
+END $$;
+
 CREATE FUNCTION mark_node_ready(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE node int;
 BEGIN
