@@ -171,17 +171,18 @@ Status stop_unlisted_backup_nodes(Host& host, const HostPlan& plan) {
 }
 
 int64_t compute_inventory_version(const HostPlan& plan, const UpOptions& options) {
-  const auto to_version = [](double time_s) { return static_cast<int64_t>(time_s * 1e6); };
   struct stat file {};
   const bool has_file = ::stat(options.inventory_file.c_str(), &file) == 0;
   const int64_t file_version = has_file ? file.st_mtim.tv_sec * 1'000'000 + file.st_mtim.tv_nsec / 1000 : 0;
+  const int64_t edit_version = has_file ? file_version : static_cast<int64_t>(get_unix_time_s() * 1e6);
   const auto previous = read_cluster_config(plan.directory);
-  if (!previous) return has_file ? file_version : to_version(get_unix_time_s());
+  if (!previous) return edit_version;
   if (catalog::make_backup_inventory(*previous).node_names == catalog::make_backup_inventory(plan.config).node_names) {
     return std::max(previous->inventory_version, file_version);
   }
-  // --set, or the return to an earlier file, changes the list without a newer file.
-  return std::max({previous->inventory_version + 1, file_version, to_version(get_unix_time_s())});
+  // --set, or the return to an earlier file, changes the list without a newer file. That supersedes this machine's
+  // previous list, but must not supersede a later edit that this machine has missed.
+  return std::max(previous->inventory_version + 1, edit_version);
 }
 
 }  // namespace fta::launcher

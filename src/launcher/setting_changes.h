@@ -24,8 +24,8 @@ Result<std::vector<std::string>> defer_changes(Host& host, HostPlan& plan);
 // catalog answers that it no longer counts.
 Status stop_unlisted_backup_nodes(Host& host, const HostPlan& plan);
 
-// Returns the ClusterConfig::inventory_version of `plan`: the time of the inventory's last modification, or of the
-// last `up` that changed the backup nodes. It never decreases.
+// Returns the ClusterConfig::inventory_version of `plan`: the time of the inventory's last modification. It never
+// decreases, and increases whenever the backup nodes change.
 int64_t compute_inventory_version(const HostPlan& plan, const UpOptions& options);
 
 }  // namespace fta::launcher

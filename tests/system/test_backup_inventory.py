@@ -51,6 +51,21 @@ def test_added_backup_nodes_count_after_a_failover_to_a_member_with_the_former_i
     inventory.hosts[0].write_file("/file", b"content")
 
 
+def test_host_that_has_missed_the_last_edit_does_not_override_it(inventory):
+    inventory.settings["backup_nodes"] = 1
+    inventory.start_hosts()
+    inventory.settings["backup_nodes"] = 0
+    inventory.write_file()
+    outdated_path = shutil.copy2(inventory.path, inventory.directory / "outdated.toml")
+    inventory.start_host(0)
+    inventory.settings["backup_nodes"] = 1
+    inventory.write_file()
+    inventory.start_host(0, "--wait")
+    inventory.start_host(2, path=outdated_path)
+    inventory.hosts[0].kill("host0-backup")
+    check_no_acknowledgement(inventory.hosts[0])
+
+
 def test_backup_node_of_a_dropped_host_confirms_nothing(inventory):
     inventory.entries |= {3: BACKUP_HOST, 4: BACKUP_HOST}
     inventory.start_hosts()
