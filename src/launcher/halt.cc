@@ -80,6 +80,7 @@ class Acceptance {
     return quarantine_.is_dry_run ? Status() : backup::move_chains(node.data_directory, directory);
   }
 
+  // An unrecorded replica of a recorded file stays: it can be the last copy, which resolve_unrecorded_replicas adopts.
   Status quarantine_replicas(const NodeStatus& node) {
     if (!fs::exists(fs::path(node.data_directory) / "replicas")) return {};
     const buffer::ReplicaStore store(node.data_directory, host_.get_config().cluster_id);
@@ -90,7 +91,8 @@ class Acceptance {
           connection_,
           "SELECT coalesce(json_agg(stored), '[]') FROM json_to_recordset($1) stored (file_id bigint, replica_id "
           "bigint) "
-          "WHERE NOT EXISTS (SELECT FROM replicas WHERE file_id = stored.file_id AND replica_id = stored.replica_id)",
+          "WHERE NOT EXISTS (SELECT FROM replicas WHERE file_id = stored.file_id AND replica_id = stored.replica_id) "
+          "AND NOT EXISTS (SELECT FROM files WHERE file_id = stored.file_id)",
           {format_json(keys).c_str()}));
       for (const catalog::ReplicaKey& key : FTA_TRY(parse_json<std::vector<catalog::ReplicaKey>>(unrecorded))) {
         FTA_TRY(quarantine_.add_file(store.get_path(key), node.data_directory, false,

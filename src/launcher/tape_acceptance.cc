@@ -115,19 +115,37 @@ Result<TapeId> find_needed_tape_id(catalog::Connection& connection, const fs::pa
   return FTA_TRY(list_known_segments(connection, *reader, 0)).empty() ? TapeId() : reader->get_label().tape_id;
 }
 
+// False for a blank cartridge, and for one whose file is missing or already quarantined.
+bool has_tape_data(const fs::path& path) { return fs::exists(path) && fs::file_size(path) > 0; }
+
+// Returns the path of NAME.tape for each cartridge that has data or a memory file.
+std::set<fs::path> list_tape_paths(const fs::path& library_directory) {
+  std::set<fs::path> paths;
+  for (const fs::directory_entry& entry : fs::directory_iterator(library_directory)) {
+    const fs::path& path = entry.path();
+    if (path.extension() == ".memory" || (path.extension() == ".tape" && has_tape_data(path))) {
+      paths.insert(tape::get_tape_path(library_directory, path.stem()));
+    }
+  }
+  return paths;
+}
+
 Status accept_tape(const fs::path& path, catalog::Connection& connection, const Quarantine& quarantine) {
   const fs::path library = path.parent_path();
   const catalog::TapeInfo record = FTA_TRY(read_tape_record(connection, path));
   const File memory_file = FTA_TRY(File::open(tape::get_memory_path(library, path.stem()), O_RDWR | O_CREAT));
   tape::CartridgeState state = FTA_TRY(tape::read_cartridge_state(memory_file));
+  const bool has_data = has_tape_data(path);
+  if (!has_data && !state.memory) return {};  // Even without data, a memory that is ahead of the catalog halts it.
   const std::optional<TapeContent> content = FTA_TRY(find_newer_content(connection, path, record, state.memory));
   const int64_t generation = content ? content->generation : record.generation;
   const int64_t end_position = content ? content->end_position : record.end_position;
   if (end_position == 0 || (state.memory && (state.memory->label.tape_id != record.tape_id ||
                                              state.memory->label.generation > generation))) {
-    FTA_TRY(quarantine.add_file(path, library, false, "the catalog does not record its generation"));
+    if (has_data) FTA_TRY(quarantine.add_file(path, library, false, "the catalog does not record its generation"));
     state = {};
-  } else if (std::cmp_greater(fs::file_size(path), record.end_position) || generation != record.generation) {
+  } else if (has_data &&
+             (std::cmp_greater(fs::file_size(path), record.end_position) || generation != record.generation)) {
     FTA_TRY(
         quarantine.add_file(path, library, true, fmt::format("the catalog records its first {} bytes", end_position)));
   }
@@ -156,8 +174,7 @@ Status report_blank_tapes(const LibraryConfig& library, catalog::Connection& con
                         "WHERE libraries.name = $1 AND live_file_count > 0",
                         {library.name.c_str()}));
   for (const catalog::TapeInfo& record : FTA_TRY(parse_json<std::vector<catalog::TapeInfo>>(rows))) {
-    const fs::path path = tape::get_tape_path(library.directory, record.name);
-    if (fs::exists(path) && fs::file_size(path) > 0) continue;
+    if (has_tape_data(tape::get_tape_path(library.directory, record.name))) continue;
     const catalog::ReportTapeLoss loss{record.tape_id, record.generation, 0};
     FTA_TRY(run_query(connection, "SELECT fta.report_tape_loss($1)", {format_json(loss).c_str()}));
   }
@@ -172,8 +189,7 @@ Status accept_library(const ClusterConfig& config, const LibraryConfig& library,
   const std::string library_json = format_json(library);
   const int64_t capacity_bytes = config.settings.tape_capacity_bytes;
   bool has_added_tape = false;
-  for (const fs::path& path : std::set<fs::path>(fs::directory_iterator(library.directory), {})) {
-    if (path.extension() != ".tape" || fs::file_size(path) == 0) continue;
+  for (const fs::path& path : list_tape_paths(library.directory)) {
     if (const TapeId tape_id = FTA_TRY(find_needed_tape_id(connection, path, config.cluster_id))) {
       fmt::print("add {} to the catalog: it has copies of the catalog's files\n", path.string());
       if (quarantine.is_dry_run) continue;

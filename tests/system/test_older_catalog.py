@@ -122,6 +122,46 @@ def test_files_that_were_migrated_to_another_pool_later_stay(cluster, is_library
     check_files(cluster, contents)
 
 
+def test_file_whose_replicas_were_all_replaced_later_stays(cluster):
+    def list_replica_nodes():
+        return sorted(path.parents[2].name for path in cluster.directory.glob("buffer-*/replicas/*/*"))
+
+    def list_replica_ids():
+        return set(cluster.query_catalog("SELECT replica_id FROM replicas"))
+
+    cluster.run_fta("drive", "down", "--all")
+    contents = write_files(cluster, "/older", 1)
+    end_backup(cluster)
+    for name in list_replica_nodes():
+        previous_ids = list_replica_ids()
+        cluster.kill(name)
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.run_fta("cluster", "replace-disk", name)
+        cluster.start(name)
+        wait_until(lambda: list_replica_ids() - previous_ids, description="the repair")
+    restore_backup(cluster)
+    cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
+    for name in cluster.get_node_names("buffer"):
+        cluster.run_fta("cluster", "replace-disk", name)
+    cluster.up().run_fta("drive", "up", "--all")
+    cluster.wait_until_archived(list(contents))
+    check_files(cluster, contents)
+
+
+def test_acceptance_ends_the_halt_if_a_newer_cartridge_has_only_its_memory(cluster):
+    cluster.evict(list(contents := write_files(cluster, "/older", 1)))
+    end_backup(cluster)
+    older_tapes = sorted(list_tapes(cluster, contents["/older/0"]))
+    cluster.run_fta("tape", "disable", older_tapes[0])  # One library starts a new tape, and the other appends.
+    cluster.wait_until_archived(list(newer := write_files(cluster, "/newer", 1)))
+    restore_backup(cluster)
+    for name in list_tapes(cluster, newer["/newer/0"]):  # As after an interruption that follows the move.
+        next(cluster.directory.glob(f"library-*/{name}.tape")).unlink()
+    cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
+    cluster.up().wait_until_archived(list(contents))
+    check_files(cluster, contents)
+
+
 def test_acceptance_needs_every_disk_that_the_catalog_records(cluster):
     end_backup(cluster)
     restore_backup(cluster)
