@@ -1,7 +1,9 @@
 """Migrations and retirements that cannot finish are refused or reported, and block no repack."""
 
+import pytest
+
 from test_class_migration import (create_file_in_pool_0, define_classes, get_migration_state,  # noqa: F401
-                                  get_placement, set_class, start_migration)
+                                  get_placement, move_entry, set_class, start_migration)
 from test_repack_admission import apply_decisions
 
 
@@ -23,6 +25,28 @@ def test_migration_of_a_file_that_fits_on_no_target_tape_waits_under_an_alarm(ca
     catalog.maintain()
     catalog.maintain()
     assert get_migration_state(catalog) == "copying"
+
+
+@pytest.mark.parametrize("destination_class", [None, "only-0", "only-1"])
+def test_migration_finishes_once_its_waiting_file_is_deleted_or_moved_out(catalog, destination_class):
+    def get_progress():
+        for _ in range(3):
+            catalog.maintain()
+        [migration] = catalog.require("list_migrations", limit=1)
+        return migration["state"], migration.get("pending_files") or 0
+
+    create_file_in_pool_0(catalog)
+    shrink_tapes(catalog, "L1")
+    start_migration(catalog, "only-1")
+    waiting_progress = get_progress()
+    if destination_class:
+        set_class(catalog, "/", destination_class)
+        move_entry(catalog, "/d/f", "/f")
+    else:
+        catalog.delete("/d/f")
+    assert get_progress() == ("finished", 0)
+    assert waiting_progress == ("waiting_for_space", 1)
+    assert catalog.query("TABLE migration_alarms") == []
 
 
 def test_tape_with_a_file_that_fits_on_no_other_tape_is_not_retired(catalog):

@@ -29,7 +29,7 @@ BEGIN
       'state', coalesce(migration.outcome, CASE WHEN migration.full_pool_id IS NOT NULL THEN 'waiting_for_space'
                                                 WHEN has_class_scans() THEN 'scanning' ELSE 'copying' END),
       'pending_files', sum(file_count), 'pending_bytes', sum(byte_count))
-    FROM class_totals WHERE kind = 'migration' AND key = migration.migration_id);
+    FROM class_totals WHERE kind IN ('migration', 'waiting') AND key = migration.migration_id);
 END $$;
 
 CREATE FUNCTION list_migrations(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -112,13 +112,15 @@ BEGIN
                          -- A file with copies of a cancelled migration is pending until they are dropped.
                          CASE WHEN class_id <> source_class_id OR copy_pool_ids IS NOT NULL
                               THEN source_migration_id END new_migration_id) derived
-    WHERE (is_different, new_migration_id) IS DISTINCT FROM (is_mismatched, migration_id));
+    WHERE (is_different, new_migration_id) IS DISTINCT FROM (is_mismatched, migration_id)
+          OR waiting_migration_id IS NOT NULL);
   IF marks = '{}' THEN RETURN; END IF;
   refused_ids := refuse_files_without_space(marks);
   PERFORM lock_files(ARRAY(SELECT id FROM unnest(marks)));
   WITH marked AS (
     UPDATE files SET is_mismatched = mark.is_mismatched,
                      migration_id = CASE WHEN is_admitted THEN mark.migration_id END,
+                     waiting_migration_id = CASE WHEN NOT is_admitted THEN mark.migration_id END,
                      copy_pool_ids = CASE WHEN is_admitted THEN pool_ids || added_pool_ids ELSE copy_pool_ids END
     FROM (SELECT *, migration_id IS NOT NULL AND id <> ALL (refused_ids) is_admitted FROM unnest(marks)) mark
     WHERE has_key(file_id, id) RETURNING file_id, copy_pool_ids)
@@ -237,7 +239,8 @@ BEGIN
   RETURN cardinality(file_ids);
 END $$;
 
--- Precondition: no scan is queued. Finishes the migrations with no file left, and resumes those that have got space.
+-- Precondition: no scan is queued. Finishes the migrations with no file left, and resumes those that have got space
+-- or whose waiting files are all gone.
 CREATE FUNCTION advance_migrations() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   UPDATE class_migrations SET outcome = 'finished'
@@ -246,7 +249,8 @@ BEGIN
   WITH resumed AS (
     UPDATE class_migrations SET full_pool_id = NULL, needed_bytes = NULL
     WHERE outcome IS NULL AND full_pool_id IS NOT NULL
-          AND least(get_uncommitted_bytes(full_pool_id), get_max_free_bytes(full_pool_id)) >= needed_bytes
+          AND (least(get_uncommitted_bytes(full_pool_id), get_max_free_bytes(full_pool_id)) >= needed_bytes
+               OR migration_id NOT IN (SELECT key FROM class_totals WHERE kind = 'waiting' AND file_count > 0))
     RETURNING directory_id)
   INSERT INTO class_scans (entry_id) TABLE resumed;
 END $$;

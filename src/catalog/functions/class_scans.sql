@@ -31,14 +31,15 @@ BEGIN
   FROM (VALUES (-1, OLD), (1, NEW)) versions (sign, file), LATERAL (
     SELECT 'mismatched', 0 WHERE (file).is_mismatched
     UNION ALL SELECT 'migration', (file).migration_id WHERE (file).migration_id IS NOT NULL
+    UNION ALL SELECT 'waiting', (file).waiting_migration_id WHERE (file).waiting_migration_id IS NOT NULL
     UNION ALL SELECT 'pool', unnest((file).copy_pool_ids[cardinality(pool_ids) + 1:])
               FROM storage_classes WHERE (file).copy_pool_ids IS NOT NULL AND class_id = (file).class_id
   ) keys (kind, key)
   GROUP BY kind, key HAVING sum(sign) <> 0;
   RETURN NULL;
 END $$;
-CREATE TRIGGER on_class_update AFTER UPDATE OF is_mismatched, migration_id, copy_pool_ids ON files FOR EACH ROW
-  EXECUTE FUNCTION record_class_deltas();
+CREATE TRIGGER on_class_update AFTER UPDATE OF is_mismatched, migration_id, waiting_migration_id, copy_pool_ids ON files
+  FOR EACH ROW EXECUTE FUNCTION record_class_deltas();
 CREATE TRIGGER on_class_delete AFTER DELETE ON files FOR EACH ROW
   WHEN (OLD.is_mismatched OR OLD.copy_pool_ids IS NOT NULL) EXECUTE FUNCTION record_class_deltas();
 
