@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <csignal>
@@ -24,6 +25,23 @@ Result<std::string> find_sibling_program(const std::string& name) {
   std::error_code error;
   const std::filesystem::path own_path = std::filesystem::read_symlink("/proc/self/exe", error);
   return find_program(own_path.parent_path() / name);
+}
+
+// Returns why the disk of a stopped `node` cannot store the files that the node writes at its start, or "". Errors that
+// are not the disk's, such as EACCES, are left to the node.
+std::string find_disk_fault(const NodeStatus& node) {
+  if (node.pid != 0 || node.role == Role::buffer || node.role == Role::backup) return "";
+  constexpr size_t kProbeBytes = 65'536;
+  std::filesystem::path directory = node.data_directory;
+  while (::access(directory.c_str(), F_OK) != 0 && errno == ENOENT && directory.has_relative_path()) {
+    directory = directory.parent_path();
+  }
+  if (disk::is_read_only(directory)) return "is read-only";
+  const int descriptor = ::open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
+  const int error_number = descriptor < 0 ? errno : ::posix_fallocate(descriptor, 0, kProbeBytes);
+  if (descriptor >= 0) ::close(descriptor);
+  if (error_number != ENOSPC && error_number != EDQUOT && error_number != EIO && error_number != EUCLEAN) return "";
+  return "is not writable: " + std::generic_category().message(error_number);
 }
 
 }  // namespace
@@ -128,15 +146,12 @@ std::vector<disk::Disk> Host::list_disks() const {
   return disks;
 }
 
-bool Host::is_blocked_by_read_only_disk(const NodeStatus& node) const {
-  if (node.pid != 0 || node.role == Role::buffer || node.role == Role::backup) return false;
-  return disk::is_read_only(node.data_directory);
-}
+bool Host::is_blocked_by_disk(const NodeStatus& node) const { return !find_disk_fault(node).empty(); }
 
 std::string Host::read_disk_alarm(const std::string& node_name) const {
   const auto node = std::ranges::find(status_.nodes, node_name, &NodeStatus::name);
-  if (node != status_.nodes.end() && is_blocked_by_read_only_disk(*node)) {
-    return fmt::format("not started, because {} is read-only", node->data_directory);
+  if (const std::string fault = node == status_.nodes.end() ? "" : find_disk_fault(*node); !fault.empty()) {
+    return fmt::format("not started, because {} {}", node->data_directory, fault);
   }
   return read_file(disk::get_alarm_path(directory_, node_name)).value_or("");
 }

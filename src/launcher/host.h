@@ -34,9 +34,10 @@ class Host {
 
   // Returns the disks of this machine's libraries, buffer nodes and backup nodes.
   std::vector<disk::Disk> list_disks() const;
-  // True if the node is down, and would exit at its start. Buffer and backup nodes wait for their disks instead.
-  bool is_blocked_by_read_only_disk(const NodeStatus& node) const;
-  // Returns "" unless the node waits for its disk, did when it stopped, or is blocked by a read-only one.
+  // True if the node is down, and would exit at its start, because its disk is read-only, full or failed. Buffer and
+  // backup nodes wait for their disks instead.
+  bool is_blocked_by_disk(const NodeStatus& node) const;
+  // Returns "" unless the node waits for its disk, did when it stopped, or is blocked by an unwritable one.
   std::string read_disk_alarm(const std::string& node_name) const;
   // A node that still waits raises the alarm again, after its next check of the disk.
   Status clear_disk_alarm(const std::string& node_name) const;

@@ -203,7 +203,7 @@ class Startup {
     for (NodeStatus& node : host_.get_status().nodes) {
       if ((node.role == Role::catalog) != is_catalog) continue;
       if (node.is_paused) FTA_TRY(resume_processes({host_.get_tag(node)}));
-      if (node.pid != 0 || host_.is_blocked_by_read_only_disk(node)) continue;
+      if (node.pid != 0 || host_.is_blocked_by_disk(node)) continue;
       started_nodes_.push_back(&node);
       FTA_TRY(host_.start_node(node, port_descriptors_));
     }

@@ -22,14 +22,34 @@ def test_previous_disk_is_refused_while_its_replacement_is_pending(cluster):
     assert not list(cluster.directory.glob("*.disk-replacement"))
 
 
-@pytest.mark.skipif(subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
-                    reason="needs a mount namespace")
+needs_mount_namespace = pytest.mark.skipif(
+    subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
+    reason="needs a mount namespace")
+
+
+def start_in_mount_namespace(cluster, mount_commands):
+    commands = [*mount_commands, [harness.BIN_DIRECTORY / "fta", "cluster", "up", "--json", "--dir", cluster.directory]]
+    script = " && ".join(shlex.join(map(str, command)) for command in commands)
+    return json.loads(subprocess.check_output(["unshare", "--mount", "sh", "-c", script]))["nodes"]
+
+
+@needs_mount_namespace
+@pytest.mark.settings(catalog_members=3)
+def test_full_disk_of_a_catalog_member_keeps_only_that_member_down(cluster):
+    cluster.kill("catalog-2", "scheduler-1")
+    directory = cluster.get_data_directory("catalog-2")
+    nodes = start_in_mount_namespace(cluster, [["mount", "-t", "tmpfs", "-o", "size=1M", "tmpfs", directory],
+                                               ["fallocate", "--length=1M", directory / "filler"]])
+    cluster.write_file("/file", b"content")
+    assert [(node["name"], "No space" in node["detail"]) for node in nodes if not node["pid"]] == [("catalog-2", True)]
+    assert cluster.up().get_node("catalog-2", True)["pid"]
+
+
+@needs_mount_namespace
 def test_read_only_disks_keep_only_their_own_nodes_down(cluster):
     names = ["buffer-2", "scheduler-1", "tape-0"]
     cluster.down()
     commands = [["mount", "--bind", "-o", "ro", *[cluster.get_data_directory(name)] * 2] for name in names]
-    commands.append([harness.BIN_DIRECTORY / "fta", "cluster", "up", "--json", "--dir", cluster.directory])
-    script = " && ".join(shlex.join(map(str, command)) for command in commands)
-    nodes = json.loads(subprocess.check_output(["unshare", "--mount", "sh", "-c", script]))["nodes"]
+    nodes = start_in_mount_namespace(cluster, commands)
     cluster.write_file("/file", b"content")
     assert sorted(node["name"] for node in nodes if "read-only" in node["detail"]) == names
