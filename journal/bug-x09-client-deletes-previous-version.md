@@ -9,7 +9,14 @@
 
 **Fix.** For rclone, the gateway records the file that a failed upload would have replaced, and refuses that user's DELETE of
 it for 30 s. The rule depends on `User-Agent`, because another client's DELETE after a refusal is meant. A gateway that dies
-records nothing. For gfal2 no fix is possible: its DELETE precedes any sign of an upload, and equals that of `gfal-rm`.
+cannot record a failure, so rclone's upload is also recorded at its start, which costs two batched commits. If it reaches no
+gateway, the server sees only a DELETE like that of `rclone deletefile`.
+For gfal2 no fix is possible: its DELETE precedes any sign of an upload, and equals that of `gfal-rm`.
 
 **Test.** `test_refused_upload_keeps_the_previous_version` in `tests/system/test_client_defects.py`; its gfal2 case is an
 expected failure.
+`test_rclone_cleanup_after_a_gateway_crash_keeps_the_file` covers the crash.
+
+**A second test**, run by a model, lost the previous version in a catalog outage, because the DELETE overtook the delayed record
+of the failure. The record from the upload's start now lasts until that one commits. An upload that begins during the outage
+has no such record, and remains exposed.

@@ -10,8 +10,20 @@ in their name.
 name `a b`, the href `a%20b` made gfal2 save it escaped and davix omit it; `a b` and `a&#32;b` worked in davix and made gfal2
 omit it.
 
-**Fix.** None yet. No answer makes these clients fail, and no href suits both. Left to try: 202 for a queued recall, which
-both repeat every 10 s but which other clients would take for the content, and an unescaped href for davix alone. Both would
-depend on `User-Agent`.
+**Fix.** The GET of these two clients waits for a queued recall, for up to an hour. Against the stub, both waited 330 s for a
+response head and completed. Each waiting read holds a connection. `gfal-copy` has its own timeout, 1,800 s by default.
 
-**Test.** `test_recursive_download_is_complete_or_fails` in `tests/system/test_client_defects.py`, an expected failure.
+These alternatives were run against the stub and rejected:
+
+| Answer | Result |
+|---|---|
+| 202 during a recall | After 181 attempts both exit 0 with an empty file, also for a single file. `davix-get --accepted-retry 0` does so at once |
+| An unescaped href for gfal2 | It omits `a b` and `é`, and saves `/h` under the name `h#x` |
+| An unescaped href for davix | `davix-get -r` keeps 13 of 14 names. But `davix-ls -r` then omits the content of `s dir` with status 0, and the documented output of `davix-ls` is no longer usable in a URL |
+| 503 for the listing | `gfal-copy -r` exits 5, but `gfal-ls` needs that listing too. `davix-get -r` exits 0 |
+
+**Still open.** Names that need escaping, and any GET that fails, as for a file on tape without `storage.stage`.
+
+**Test.** `test_recursive_download_waits_for_a_recall` in `tests/system/test_client_defects.py`, and the two expected failures
+after it. Their predecessor once passed by chance, for a cause that was not established. They exclude both candidates: no drive
+can bring the file back, and one silent omission in five runs suffices.

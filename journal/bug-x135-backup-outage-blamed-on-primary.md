@@ -9,7 +9,7 @@
 **Fix.** The wait ends after 80% of `catalog_wait_s`, and a call that runs out of time reports its first error beside the last.
 `fta cluster status` still shows a backup node only on its own machine.
 
-**Still open.** The default timeout of `fta`, 20 s, ends before that error arrives.
-`test_command_names_the_backup_while_no_backup_node_runs` is expected to fail.
+The default timeout of `fta`, 20 s, ends before that error arrives. After its last attempt, `fta` therefore asks the gateway
+whether commits are waiting for a backup node, which the catalog server answers from memory. That costs up to 2 s.
 
-**Tests.** `test_error_names_the_backup_while_no_backup_node_runs`.
+**Tests.** `test_error_names_the_backup_while_no_backup_node_runs` and `test_command_names_the_backup_while_no_backup_node_runs`.

@@ -14,3 +14,4 @@ refused request returned its charge before its memory (1,030 MiB for 768). A bod
 calls run at once. A stage request of a million files peaked at 356 MiB.
 
 **Test.** `test_body_memory.py`, `PathListsTest`, `ServerTest.LimitsTheMemoryOfParsedBodies` and `bulk_items_fuzz`.
+One test caps the gateway's growth at the sum of the two budgets, with `RLIMIT_DATA`.

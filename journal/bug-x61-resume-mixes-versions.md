@@ -9,12 +9,18 @@ bytes of both files.
 
 **Fix.** Before it closes a response early, the gateway records the user, path, file and offset in the catalog. For an hour,
 that user's unconditional request for the rest gets 412 if the path has another file. Other ranges and users are served as
-before, and `fta get` now sends `If-Range`. A gateway that is killed records nothing, so a client that resumes after both a
-crash and a replacement, or that reads a file as several independent ranges, still needs `If-Range` or a checksum: the server
-cannot tell that from a new reader. Cost, not measured: one more batched catalog call for each unconditional single range
-that does not start at 0.
+before, and `fta get` now sends `If-Range`. A gateway that is killed cannot record the cut, so the reads of curl, Wget, rclone
+and davix are also recorded before their first byte, and count as cut until they end. Cost, not measured: one more batched
+catalog call for each unconditional single range that does not start at 0, and two batched commits for each GET of those clients.
 
-**Test.** The first two tests of `tests/system/test_interrupted_reads.py`.
+A second test, run by a model, found two more ways. A resume after a lost connection preceded the record of the cut, which the
+advance record covers. And rclone answered the 412 by repeating its original range, which truncated a larger version; that
+repeat now gets 412 for a minute, even if the new version has the same size.
+
+**Still open.** Another client's resume after both a crash and a replacement. Recording all reads would end that, at two commits
+for every GET; that was not tried. Independent ranges need `If-Range` or a checksum: the server cannot tell them from a new reader's.
+
+**Test.** `tests/system/test_interrupted_reads.py`; the case `other` is an expected failure.
 
 **A first version** also refused a range that ended beyond the cut response. The history checker's ordinary range reads met that
 on seeds 1104 and 4002. A range now counts as the rest only if it is open or has that response's end.

@@ -51,18 +51,25 @@ Status check_state_is_given(const Operation& operation, const json::object& body
   return status;
 }
 
-// Reads an operation from the request, and establishes the catalog's preconditions on its fields.
 template <class Operation>
-Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal& principal, Effect effect) {
-  const json::value body = FTA_TRY(exchange.read_json(kMaxRequestBytes));
-  auto operation = FTA_TRY(from_strict_json<Operation>(body));
-  if (effect == Effect::change) FTA_TRY(check_state_is_given(operation, body.get_object()));
+Status normalize_selection(Operation& operation) {
+  if constexpr (requires { operation.filter; }) FTA_TRY(normalize_selection(operation.filter));
   if constexpr (requires { operation.path; }) operation.path = FTA_TRY(normalize_path(operation.path));
   if constexpr (requires { operation.limit; }) {
     if (operation.limit < 1 || operation.limit > kMaxRowLimit) {
       return make_error(ErrorCode::invalid_argument, "limit is {}; expected 1 to {}", operation.limit, kMaxRowLimit);
     }
   }
+  return {};
+}
+
+// Reads an operation from the request, and establishes the catalog's preconditions on its fields.
+template <class Operation>
+Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal& principal, Effect effect) {
+  const json::value body = FTA_TRY(exchange.read_json(kMaxRequestBytes));
+  auto operation = FTA_TRY(from_strict_json<Operation>(body));
+  if (effect == Effect::change) FTA_TRY(check_state_is_given(operation, body.get_object()));
+  FTA_TRY(normalize_selection(operation));
   if constexpr (requires { operation.identity; }) {
     operation.identity = FTA_TRY(node::parse_request_identity(principal.subject, exchange.get_request().headers));
   }
@@ -256,7 +263,7 @@ Status start_admin_api(const node::NodeContext& context) {
   add_operator_routes<StartMigration, RetireTapes, RemoveTapes, CreatePool, RemovePool, RemoveLibraries>(
       context, Effect::change);
   add_deleted_copy_route(context);
-  add_operator_routes<ListRevocations>(context, Effect::none);
+  add_operator_routes<ListRevocations, ScanDeletes>(context, Effect::none);
   add_operator_routes<RevokeTokens, RemoveRevocation>(context, Effect::change);
   add_stat_route(context);
   add_user_route<ListDirectory>(context, kListTarget);

@@ -253,6 +253,20 @@ struct ListDeletes {
   FTA_FIELDS(ListDeletes, path, user, limit)
 };
 
+struct DeletePage {
+  std::vector<DeleteRecord> deletes;
+  int64_t next_delete_id = 0;  // The next max_delete_id, or 0 at the end of the log.
+  FTA_FIELDS(DeletePage, deletes, next_delete_id)
+};
+
+// Like `filter`, but examines only about 100,000 paths, so that its duration does not grow with the log.
+struct ScanDeletes {
+  FTA_OPERATION(scan_deletes, bulk, DeletePage)
+  ListDeletes filter;
+  int64_t max_delete_id = std::numeric_limits<int64_t>::max();
+  FTA_FIELDS(ScanDeletes, filter, max_delete_id)
+};
+
 struct LostFile {
   FileId file_id;
   double detected_at_s = 0;

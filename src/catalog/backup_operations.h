@@ -18,6 +18,12 @@ struct RecordBackupInventory {
   FTA_FIELDS(RecordBackupInventory, inventory_version, node_names)
 };
 
+// Fails with `timeout` if commits have been waiting for a backup node for over a second. The server answers at once.
+struct CheckBackupWait {
+  FTA_OPERATION(check_backup_wait, control, Empty)
+  FTA_FIELDS(CheckBackupWait)
+};
+
 inline RecordBackupInventory make_backup_inventory(const ClusterConfig& config) {
   RecordBackupInventory inventory{config.inventory_version};
   for (const NodeConfig& node : select_nodes(config.nodes, Role::backup)) inventory.node_names.push_back(node.name);

@@ -29,7 +29,9 @@ struct RecordCutRead {
 struct CheckResumedRead {
   FTA_OPERATION(check_resumed_read, batched, Empty)
   RequestedRange range;
-  FTA_FIELDS(CheckResumedRead, range)
+  // Also refuses, for a minute, the cut range itself if it names its end, which derives from the other file's size.
+  bool refuses_repeat = false;
+  FTA_FIELDS(CheckResumedRead, range, refuses_repeat)
 };
 
 }  // namespace fta::catalog

@@ -8,7 +8,8 @@
 
 namespace fta::catalog {
 
-// Remembers the file that `path` has, if any. Call it before the upload's failure is reported.
+// Remembers the file that `path` has, if any, and closes the upload's OpenTransfer. Call it before the upload's failure
+// is reported.
 struct RecordFailedReplacement {
   FTA_OPERATION(record_failed_replacement, batched, Empty)
   std::string user;

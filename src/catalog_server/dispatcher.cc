@@ -269,6 +269,14 @@ void Dispatcher::answer_after_backup(const CommittedBatch& committed, const Stat
   }
 }
 
+Status Dispatcher::check_backup_wait() const {
+  constexpr double kMaxUsualWaitS = 1;
+  const double started_at_s = backup_wait_started_at_s_;
+  const double wait_s = get_monotonic_s() - started_at_s;
+  if (started_at_s == 0 || wait_s <= kMaxUsualWaitS) return {};
+  return make_error(ErrorCode::timeout, "no backup node has received the catalog's commits for {:.0f} s", wait_s);
+}
+
 // On a thread of its own, so that these waits hold no backend: a backup node needs one before it streams.
 void Dispatcher::run_backup_waits() {
   while (true) {
@@ -278,8 +286,10 @@ void Dispatcher::run_backup_waits() {
     const CommittedBatch committed = std::move(backup_waits_.front());
     backup_waits_.pop_front();
     lock.unlock();
+    if (backup_wait_started_at_s_ == 0) backup_wait_started_at_s_ = committed.committed_at_s;
     const Status status = backup_waiter_.wait_for_commit(
         committed.committed_at_s, committed.committed_at_s + backup_timeout_s_, [&] { return is_stopped_.load(); });
+    if (status) backup_wait_started_at_s_ = 0;
     answer_after_backup(committed, is_stopped_ ? make_stopped_error() : status);
   }
 }

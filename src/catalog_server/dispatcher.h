@@ -41,6 +41,9 @@ class Dispatcher {
   // Returns the monotonic time at which a transaction last committed or met a lock.
   double get_progress_at_s() const { return progress_at_s_; }
 
+  // See catalog::CheckBackupWait.
+  Status check_backup_wait() const;
+
   // Returns the process ids of the backends that have been abandoned since the previous call.
   std::vector<int> take_abandoned_pids();
 
@@ -61,6 +64,7 @@ class Dispatcher {
   const CommitObserver observe_commit_;
   const double backup_timeout_s_;
   BackupWaiter backup_waiter_;
+  std::atomic<double> backup_wait_started_at_s_ = 0;  // Zero after a wait has succeeded.
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> requires_standby_ = true;
   std::atomic<int64_t> confirmed_lsn_ = 0;

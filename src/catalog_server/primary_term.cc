@@ -183,6 +183,11 @@ Status PrimaryTerm::handle_message(const std::shared_ptr<const Client>& client, 
 
 void PrimaryTerm::handle_call(const std::shared_ptr<const Client>& client, catalog::MessageHeader& header,
                               std::string_view body) {
+  if (header.name == catalog::CheckBackupWait::kFunction) {
+    const Status status = dispatcher_.check_backup_wait();
+    const Result<std::string> text = status ? "{}" : catalog::format_error_response(status.error());
+    return send_answer(*client, header.call_id, 0, text);
+  }
   std::string request(body);
   // The extension is set before the first message, and removed after the last.
   if (const auto response =

@@ -10,6 +10,17 @@
 namespace fta::cli {
 namespace {
 
+Result<std::vector<catalog::DeleteRecord>> fetch_deletes(const Session& session, const catalog::ListDeletes& filter) {
+  std::vector<catalog::DeleteRecord> deletes;
+  for (catalog::ScanDeletes scan{filter}; scan.filter.limit > 0 && scan.max_delete_id > 0;) {
+    const catalog::DeletePage page = FTA_TRY(session.client.call_admin(scan));
+    deletes.insert(deletes.end(), page.deletes.begin(), page.deletes.end());
+    scan.filter.limit -= static_cast<int>(page.deletes.size());
+    scan.max_delete_id = page.next_delete_id;
+  }
+  return deletes;
+}
+
 void add_report_commands(CLI::App& app, CommandSet& commands) {
   commands.add_command(app, "status", "Show the buffer, the tapes, the queues and the alarms", show_status);
 
@@ -33,7 +44,9 @@ void add_report_commands(CLI::App& app, CommandSet& commands) {
   commands.add_command(app, "lost", "List the files that have no replica and no healthy tape copy", list_lost_files);
 
   auto& filter = commands.make_options<catalog::ListDeletes>();
-  CLI::App& deletes = add_listing(commands, app, "deletes", "Show who deleted what, from the newest", filter);
+  CLI::App& deletes = commands.add_command(
+      app, "deletes", "Show who deleted what, from the newest",
+      [&filter](const Session& session) { return session.print_rows(fetch_deletes(session, filter)); });
   deletes.add_option("PATH", filter.path, "Only deletes that affect this path")->transform(make_path_normalizer());
   deletes.add_option("--user", filter.user, "Only this user's");
   deletes.add_option("--limit", filter.limit)->check(CLI::Range(1, 100'000))->capture_default_str();

@@ -22,6 +22,19 @@ double compute_backoff_s(double first, int count, double limit) {
   return std::min(std::ldexp(first, std::min(count, 20)), limit);
 }
 
+// A gateway is silent for catalog_wait_s before it reports why a call waits, which can exceed the client's timeout.
+void append_timeout_cause(const http::Client& client, const Attempt& attempt, Error& error) {
+  constexpr double kProbeTimeoutS = 2;
+  http::ClientRequest probe{.url = attempt.endpoint + "/healthz/backup"};
+  probe.headers.set("Authorization", std::string(attempt.request.headers.get("Authorization")));
+  probe.io_timeout_s = kProbeTimeoutS;
+  probe.stop = attempt.request.stop;
+  const auto answer = client.send(probe);
+  if (answer && answer->status == http::get_http_status(ErrorCode::timeout)) {
+    error.message += "; " + http::parse_problem_response(*answer).message;
+  }
+}
+
 }  // namespace
 
 bool Attempt::follow_redirect(const http::Response& response) {
@@ -95,7 +108,10 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
     if (attempt.is_final || !error.is_retryable() || timeout_s <= 0) return status;
     if (attempt.has_progressed) deadline_s = now_s + timeout_s;
     if (index + 1 < immediate_count) continue;
-    if (now_s >= deadline_s) return status;
+    if (now_s >= deadline_s) {
+      if (error.code == ErrorCode::timeout) append_timeout_cause(http_client_, attempt, status.error());
+      return status;
+    }
     const double backoff_s = compute_backoff_s(kFirstBackoffS, index + 1 - immediate_count, kMaxBackoffS);
     if (!sleep_for(std::min(backoff_s * (0.5 + draw_fraction()), deadline_s - now_s), options.stop)) {
       return make_error(ErrorCode::cancelled, "cancelled after: {}", error.message);

@@ -14,6 +14,11 @@ Result<catalog::RequestIdentity> Call::get_identity() const {
   return node::parse_request_identity(principal.subject, exchange.get_request().headers);
 }
 
+bool Call::has_user_agent(std::initializer_list<std::string_view> prefixes) const {
+  const std::string_view user_agent = get_header("User-Agent");
+  return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return user_agent.starts_with(prefix); });
+}
+
 Result<bool> Call::forbids_overwrite() const {
   const std::string_view value = get_header("Overwrite");
   if (value == "F" || value == "f") return true;

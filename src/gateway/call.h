@@ -19,7 +19,13 @@ struct Call {
   Result<catalog::RequestIdentity> get_identity() const;
 
   // See catalog/replacement_operations.h.
-  bool deletes_after_failed_upload() const { return get_header("User-Agent").starts_with("rclone/"); }
+  bool deletes_after_failed_upload() const { return has_user_agent({"rclone/"}); }
+  // See catalog/read_operations.h.
+  bool resumes_unconditionally() const { return has_user_agent({"rclone/", "libdavix/", "curl/", "Wget/"}); }
+  bool repeats_cut_ranges() const { return has_user_agent({"rclone/"}); }
+  // Their recursive downloads exit with status 0 after any failed GET.
+  bool ignores_failed_reads() const { return has_user_agent({"gfal2-util/", "libdavix/"}); }
+  bool has_user_agent(std::initializer_list<std::string_view> prefixes) const;
 
   // True for "Overwrite: F".
   Result<bool> forbids_overwrite() const;

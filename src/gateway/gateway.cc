@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "catalog/backup_operations.h"
 #include "common/path.h"
 #include "gateway/bulk_api.h"
 #include "gateway/get_file.h"
@@ -95,6 +96,13 @@ Status handle_request(Gateway& gateway, http::Exchange& exchange) {
   return handler->handle(call);
 }
 
+// Uses the node's present list of revocations, because loading it waits for the backup too.
+Status handle_backup_health(const Gateway& gateway, http::Exchange& exchange) {
+  constexpr double kTimeoutS = 2;
+  FTA_TRY(gateway.context.tokens.authenticate_bearer(exchange.get_request().headers.get("Authorization")));
+  return exchange.respond_json(FTA_TRY(gateway.get_catalog().call(catalog::CheckBackupWait{}, kTimeoutS)));
+}
+
 GatewayMetrics register_metrics(prometheus::Registry& registry) {
   const auto add_counter = [&](const char* name, const char* help) -> prometheus::Counter& {
     return prometheus::BuildCounter()
@@ -123,6 +131,7 @@ std::unique_ptr<Gateway> start_gateway(node::NodeContext& context, buffer::Buffe
   context.router.add_route("GET", "/.well-known/wlcg-tape-rest-api", [&shared = *gateway](http::Exchange& exchange) {
     return handle_discovery(shared, exchange);
   });
+  context.router.add_route("GET", "/healthz/backup", std::bind_front(handle_backup_health, std::cref(*gateway)));
   return gateway;
 }
 

@@ -10,6 +10,7 @@
 #include "catalog/stage_operations.h"
 #include "common/fault_point.h"
 #include "common/random.h"
+#include "gateway/transfer_record.h"
 
 namespace fta::gateway {
 namespace {
@@ -80,8 +81,9 @@ Status check_resume(const Call& call, const catalog::Entry& entry) {
   if (!call.get_header("If-Range").empty() || !call.get_header_list("If-Match").empty()) return {};
   // As requested, because the present file can be shorter.
   const auto ranges = FTA_TRY(parse_byte_ranges(call.get_header("Range"), std::numeric_limits<int64_t>::max()));
-  if (!ranges || ranges->size() != 1 || ranges->front().offset == 0) return {};
-  FTA_TRY(call.gateway.get_catalog().call(catalog::CheckResumedRead{describe_range(call, entry, ranges->front())}));
+  if (!ranges || ranges->size() != 1) return {};
+  const catalog::CheckResumedRead check{describe_range(call, entry, ranges->front()), call.repeats_cut_ranges()};
+  if (check.range.start_offset > 0 || check.refuses_repeat) FTA_TRY(call.gateway.get_catalog().call(check));
   return {};
 }
 
@@ -106,13 +108,19 @@ Status send_ranges(const Call& call, const catalog::Entry& entry, const std::vec
   }
   http::Exchange& exchange = call.exchange;
   int64_t sent_bytes = 0;
+  std::optional<TransferRecord> record;
+  if (ranges.size() == 1 && call.resumes_unconditionally()) {
+    record.emplace(call.gateway, catalog::OpenTransfer{describe_range(call, entry, ranges[0]), generate_random_id()});
+  }
   Status sent = read_ranges(call.gateway, entry, ranges, [&](size_t range_index, std::string_view data) -> Status {
+    if (record) FTA_TRY(record->open_or_renew());
     if (!exchange.has_begun_response()) FTA_TRY(exchange.begin_response(status, headers, content_length));
     const std::string part_head = std::exchange(part_heads[range_index], {});
     sent_bytes += std::ssize(data);
     return exchange.write(std::array<std::string_view, 2>{part_head, data});
   });
   if (!sent && sent_bytes > 0 && ranges.size() == 1) {
+    if (record) record->skip_close();
     call.gateway.record_or_retry(
         catalog::RecordCutRead{describe_range(call, entry, ranges[0]), ranges[0].offset + sent_bytes});
   }
@@ -145,6 +153,18 @@ Status send_file(const Call& call, const catalog::Entry& entry) {
                                         "The file is on another node: follow Location (curl -L).\n"});
   }
   return send_ranges(call, entry, ranges, requested ? 206 : 200);
+}
+
+// Sleeps until the next attempt to read a file whose recall is queued. Returns false if the read should fail now.
+// 202 would make these clients poll, but they report success with an empty file after their last attempt.
+bool wait_for_recall(const Call& call, double started_at_s) {
+  constexpr double kMinDelayS = 0.2;
+  constexpr double kMaxDelayS = 5;
+  constexpr double kMaxWaitS = 3600;
+  const double elapsed_s = get_monotonic_s() - started_at_s;
+  return call.ignores_failed_reads() && elapsed_s < kMaxWaitS &&
+         sleep_for(std::clamp(elapsed_s / 4, kMinDelayS, kMaxDelayS), call.exchange.get_stop_token()) &&
+         !call.exchange.is_peer_closed();
 }
 
 }  // namespace
@@ -210,7 +230,8 @@ Status require_disk_copy(const Call& call, const catalog::Entry& entry) {
 Status handle_get(const Call& call) {
   constexpr int kMaxAttemptCount = 4;
   FTA_TRY(call.principal.require_permission(auth::Permission::read, call.path));
-  for (int attempt = 1;; ++attempt) {
+  const double started_at_s = get_monotonic_s();
+  for (int stale_count = 0;;) {
     const catalog::Entry entry = FTA_TRY(call.gateway.get_catalog().call(catalog::LookUpEntry{.path = call.path}));
     Status status = send_file(call, entry);
     if (status) return status;
@@ -224,7 +245,13 @@ Status handle_get(const Call& call) {
     const bool is_stale =
         !entry.replicas.empty() && (error.code == ErrorCode::not_on_disk || error.code == ErrorCode::corrupt ||
                                     error.code == ErrorCode::not_found);
-    if (is_stale && attempt < kMaxAttemptCount) continue;
+    if (is_stale && ++stale_count < kMaxAttemptCount) continue;
+    const bool is_recall_queued = error.code == ErrorCode::not_on_disk && entry.locality != catalog::Locality::lost &&
+                                  call.principal.has_permission(auth::Permission::stage, call.path);
+    if (is_recall_queued && wait_for_recall(call, started_at_s)) {
+      FTA_TRY(call.exchange.check_credential());
+      continue;
+    }
     if (error.code == ErrorCode::not_found) error = {ErrorCode::unavailable, "the file was replaced during the read"};
     return call.respond_with_error(error, error.is_retryable() ? std::optional(503) : std::nullopt);
   }

@@ -10,6 +10,7 @@
 #include "common/progress.h"
 #include "gateway/header_fields.h"
 #include "gateway/paths.h"
+#include "gateway/transfer_record.h"
 #include "tape/format.h"
 
 namespace fta::gateway {
@@ -118,8 +119,16 @@ class FileStorer {
 
   Result<catalog::UploadOutcome> store_replicas(std::unique_ptr<buffer::Upload> upload) {
     FTA_FAULT_POINT("write.after_begin");
-    if (FTA_TRY(copy_source([&](std::string_view data) { return upload->write(data); })) == 0)
-      return commit_empty_file();
+    RenewalTimer timer(gateway_.get_settings());
+    const auto write_data = [&](std::string_view data) {
+      if (timer.restart_if_due()) {  // In the background, so that the body keeps flowing during a catalog outage.
+        gateway_.cleanups.add_task([&catalog = gateway_.get_catalog(), file_id = upload->get_file_id()] {
+          return catalog.call(catalog::RenewUpload{file_id}).map([](catalog::Empty) {});
+        });
+      }
+      return upload->write(data);
+    };
+    if (FTA_TRY(copy_source(write_data)) == 0) return commit_empty_file();
     const buffer::FileRecord file = FTA_TRY(upload->finish());
     commit_.file_id = file.file_id;
     commit_.size = file.size;
@@ -229,9 +238,10 @@ Status check_gateway_speed(const Call& call) {
   return make_error(ErrorCode::unavailable, "gateway {} is slow, and the request has Prefer: fast-gateway", node->name);
 }
 
-Result<catalog::UploadOutcome> receive_file(const Call& call) {
+Result<catalog::UploadOutcome> receive_file(const Call& call, std::optional<TransferRecord>& record) {
   FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
   FTA_TRY(check_new_path(call.path));
+  if (record) FTA_TRY(record->open_or_renew());
   if (!call.get_header("Content-Range").empty()) {
     return make_error(ErrorCode::invalid_argument, "PUT does not support Content-Range: a file is written whole");
   }
@@ -252,6 +262,7 @@ Result<catalog::UploadOutcome> receive_file(const Call& call) {
   const auto read_body = [&](std::span<char> buffer) -> Result<size_t> {
     // The whole file passes through a healthy gateway sooner than a quarter of it passes through a slow one.
     if (received_bytes < size - size / 4) FTA_TRY(check_gateway_speed(call));
+    if (record) FTA_TRY(record->open_or_renew());
     auto length = call.exchange.read_batch(buffer);
     received_bytes += length.value_or(0);
     if (length || length.error().code != ErrorCode::unavailable) return length;
@@ -295,11 +306,16 @@ int get_upload_status(const Error& error) {
 }
 
 Status handle_put(const Call& call) {
-  const auto outcome = receive_file(call);
-  if (!outcome && call.deletes_after_failed_upload() &&
-      call.principal.has_permission(auth::Permission::modify, call.path)) {
+  std::optional<TransferRecord> record;
+  if (call.deletes_after_failed_upload() && call.principal.has_permission(auth::Permission::modify, call.path)) {
+    record.emplace(call.gateway, catalog::OpenTransfer{{call.principal.subject, call.path}});
+  }
+  const auto outcome = receive_file(call, record);
+  if (!outcome && record) {
+    record->skip_close();
     call.gateway.record_or_retry(catalog::RecordFailedReplacement{call.principal.subject, call.path});
   }
+  record.reset();  // Before the response, after which the client can mean to delete the file.
   if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));
   return call.exchange.send_response(
       {201, {{"ETag", http::format_etag(outcome->file_id)}, {"Digest", http::format_digest(outcome->adler32)}}});

@@ -9,7 +9,6 @@ import time
 
 import pytest
 
-import known_bugs
 from catalog_harness import signal_processes
 from harness import wait_until
 
@@ -91,10 +90,8 @@ def test_error_names_the_backup_while_no_backup_node_runs(cluster):
     wait_until(lambda: "no backup node has received" in cluster.get("/metrics/cluster").text, 20)
 
 
-@known_bugs.expect_failure("X135: with a timeout below catalog_wait_s, as by default, `fta` names no backup outage")
 @pytest.mark.settings(catalog_members=1, backup_nodes=1, catalog_wait_s=9)
 def test_command_names_the_backup_while_no_backup_node_runs(cluster):
     cluster.up("--wait").kill("backup-0")
     result = cluster.run_fta("status", "--timeout=3s", check=False)
-    with known_bugs.check_promise():
-        assert "backup" in result.stdout + result.stderr
+    assert "no backup node" in result.stdout + result.stderr

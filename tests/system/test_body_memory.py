@@ -4,6 +4,7 @@ import concurrent.futures
 import json
 import pathlib
 import re
+import resource
 
 import pytest
 
@@ -31,6 +32,11 @@ class GatewayMemory:
     def get_growth_mib(self, field="VmHWM"):
         status = (self.process_directory / "status").read_text()
         return int(re.search(rf"{field}:\s*(\d+)", status)[1]) // 1024 - self.initial_mib
+
+    def limit_growth(self, max_growth_mib):
+        """Makes allocations fail beyond `max_growth_mib` more private memory, whether or not it is resident."""
+        limit_bytes = (self.initial_mib + self.get_growth_mib("VmData") + max_growth_mib) * MIB
+        resource.prlimit(int(self.process_directory.name), resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
 
 
 def fill_body(prefix, item, suffix, size=MAX_BODY_BYTES):
@@ -69,6 +75,18 @@ def test_parallel_bodies_at_the_limit_stay_within_the_budgets(cluster, path, pre
         assert post_in_parallel(cluster, path, body, request_count) <= {expected_status, *[503] * (request_count > 1)}
         assert memory.get_growth_mib() < BODY_BUDGET_MIB + PARSED_BUDGET_MIB
     wait_until(lambda: memory.get_growth_mib("VmRSS") < BODY_BUDGET_MIB, 10, "the return of the memory")
+
+
+@pytest.mark.parametrize("prefix, item, suffix, expected_status", [
+    (b'{"paths":[', NESTED_ITEM, b"]}", 413), (b'{"paths":[[', NESTED_ITEM, b"]]}", 200),
+    (b'{"paths":[', b'"/' + b"x" * 700 + b'"', b"]}", 200)], ids=["many_items", "one_item", "long_paths"])
+def test_gateway_serves_bodies_at_the_limit_under_a_memory_cap(cluster, prefix, item, suffix, expected_status):
+    body = fill_body(prefix, item, suffix)
+    GatewayMemory(cluster).limit_growth(BODY_BUDGET_MIB + PARSED_BUDGET_MIB)
+    assert post_in_parallel(cluster, "/api/v1/archiveinfo", body, 1, endpoint=0) == {expected_status}
+    assert post_in_parallel(cluster, "/api/v1/archiveinfo", body, 8, endpoint=0) <= {expected_status, 503}
+    cluster.write_file("/file", b"content", endpoint=0)
+    assert "bad_alloc" not in cluster.read_log("buffer-0")
 
 
 def test_huge_stage_item_fails_alone(cluster):

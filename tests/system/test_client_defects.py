@@ -1,9 +1,12 @@
 """Behaviour of other clients that can lose or omit files."""
 
+import concurrent.futures
+
 import pytest
+import requests
 
 import known_bugs
-from harness import run_client
+from harness import run_client, wait_until
 
 pytestmark = pytest.mark.settings(catalog_members=1, buffer_capacity_bytes="20MB")
 
@@ -23,16 +26,69 @@ def test_refused_upload_keeps_the_previous_version(shared_cluster, directory, tm
     assert shared_cluster.get(path).status_code == 404
 
 
-@known_bugs.expect_failure("X9: gfal-copy -r and davix-get -r exit 0 without some files")
-@pytest.mark.parametrize("name", ["on-tape", "with space"])
-@pytest.mark.parametrize("command", [("gfal-copy", "-r"), ("davix-get", "-r", "2")], ids=["gfal", "davix"])
-def test_recursive_download_is_complete_or_fails(shared_cluster, directory, tmp_path, command, name):
-    shared_cluster.write_file(f"{directory}/{name}", b"content")
-    if name == "on-tape":
-        shared_cluster.evict([f"{directory}/{name}"])
-    url = f"{shared_cluster.endpoints[0].replace('http', 'dav')}{directory}/"
-    result = run_client(shared_cluster, *command, url, tmp_path / "copy", check=False,
-                        token=shared_cluster.create_token("reader", "storage.read:/"))
-    files = {path.name: path.read_bytes() for path in tmp_path.glob("copy/*")}
+@pytest.mark.parametrize("fault_point, expected", [("write.after_begin", b"previous"), ("write.after_commit", b"new")])
+def test_rclone_cleanup_after_a_gateway_crash_keeps_the_file(shared_cluster, directory, fault_point, expected):
+    cluster, options = shared_cluster, {"headers": {"User-Agent": "rclone/v1.60.1"}}
+    cluster.write_file(directory, b"previous")
+    with cluster.arm_fault_point(fault_point, "crash", node_names=["buffer-1"]):
+        with pytest.raises(requests.ConnectionError):
+            cluster.write_file(directory, b"new", endpoint=1, **options)
+    wait_until(lambda: not cluster.get_node("buffer-1", is_current=True)["pid"])
+    cluster.up()
+    assert run_client(cluster, "rclone", "deletefile", f":webdav:{directory}", check=False).returncode
+    assert wait_until(lambda: cluster.get(directory)).content == expected
+    wait_until(lambda: cluster.put(directory, b"next", **options))
+    run_client(cluster, "rclone", "deletefile", f":webdav:{directory}")
+
+
+RECURSIVE_COMMANDS = pytest.mark.parametrize("command", [("gfal-copy", "-r"), ("davix-get", "-r", "2")],
+                                             ids=["gfal", "davix"])
+
+
+def download_tree(cluster, command, directory, output_directory, **options):
+    """Returns the exit status, and the contents by name."""
+    url = f"{cluster.endpoints[0].replace('http', 'dav')}{directory}/"
+    result = run_client(cluster, *command, url, output_directory, check=False, **options)
+    return result.returncode, {path.name: path.read_bytes() for path in output_directory.glob("*")}
+
+
+@pytest.fixture
+def offline_cluster(cluster):
+    """/data/file is only on tape, and the drives are down. In a shared cluster, a repack could bring it back."""
+    cluster.write_file("/data/file", b"content")
+    cluster.wait_until_archived(["/data/file"])
+    cluster.run_fta("drive", "down", "--all")
+    cluster.evict(["/data/file"])
+    return cluster
+
+
+@RECURSIVE_COMMANDS
+def test_recursive_download_waits_for_a_recall(offline_cluster, tmp_path, command):
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        download = pool.submit(download_tree, offline_cluster, command, "/data", tmp_path / "copy")
+        wait_until(lambda: offline_cluster.query_catalog("SELECT 1 FROM recall_jobs"))
+        assert offline_cluster.get("/data/file").status_code == 503  # Other clients do not wait.
+        assert not concurrent.futures.wait([download], 3).done
+        offline_cluster.run_fta("drive", "up", "--all")
+    assert download.result()[1] == {"file": b"content"}
+
+
+def check_recursive_download(cluster, command, directory, tmp_path, name):
+    """One silent omission breaks the promise, so a run in which the client fails for another reason is repeated."""
+    token = cluster.create_token("reader", "storage.read:/")
+    outcomes = (download_tree(cluster, command, directory, tmp_path / str(index), token=token) for index in range(5))
     with known_bugs.check_promise():
-        assert result.returncode != 0 or files == {name: b"content"}
+        assert all(status != 0 or files == {name: b"content"} for status, files in outcomes)
+
+
+@known_bugs.expect_failure("X9: without storage.stage, gfal-copy -r and davix-get -r exit 0 without the files on tape")
+@RECURSIVE_COMMANDS
+def test_recursive_download_that_may_not_recall_fails(offline_cluster, tmp_path, command):
+    check_recursive_download(offline_cluster, command, "/data", tmp_path, "file")
+
+
+@known_bugs.expect_failure("X9: gfal-copy -r renames, and davix-get -r omits, a file whose name needs escaping")
+@RECURSIVE_COMMANDS
+def test_recursive_download_keeps_an_escaped_name_or_fails(shared_cluster, directory, tmp_path, command):
+    shared_cluster.write_file(f"{directory}/with space", b"content")
+    check_recursive_download(shared_cluster, command, directory, tmp_path, "with space")

@@ -3,7 +3,9 @@
 import base64
 import http.server
 import json
+import shutil
 import ssl
+import subprocess
 import threading
 import time
 
@@ -12,12 +14,20 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, utils
 
-from harness import DEFAULT_SETTINGS, get_json, run_fta, wait_until
+from harness import BIN_DIRECTORY, DEFAULT_SETTINGS, get_json, run_fta, wait_until
 from test_credentials import create_self_signed_certificate, fetch_served_certificates
 
 ISSUER = "https://issuer.invalid/"
 SETTINGS = DEFAULT_SETTINGS | {"catalog_members": 1}
 TLS_ALARM = "the previous TLS files stay in use"
+
+
+def check_start_is_refused(cluster, cause):
+    """Both ftad and the launcher must refuse to start buffer-0, which is down."""
+    command = [BIN_DIRECTORY / "ftad", "--config", cluster.directory / "ftad.json", "--node", "buffer-0"]
+    for result in (subprocess.run(command, capture_output=True, text=True, timeout=60),
+                   cluster.run_fta("cluster", "up", check=False)):
+        assert result.returncode != 0 and cause in result.stderr
 
 
 def encode_base64url(data):
@@ -107,6 +117,8 @@ def test_signing_key_with_a_wrong_private_number_is_refused(cluster):
     assert result.returncode != 0 and "does not match" in result.stderr
     wait_until(lambda: cluster.list_alarm_sources("does not match") >= set(cluster.get_node_names("buffer")))
     cluster.write_file("/file", b"content")
+    cluster.kill("buffer-0")
+    check_start_is_refused(cluster, "does not match")
 
 
 @pytest.mark.settings(catalog_members=1)
@@ -166,6 +178,17 @@ def test_certificate_that_peers_reject_is_refused_also_after_a_restart(make_clus
     tls.write_files(*tls.good_contents)
     cluster.run_fta("cluster", "reload-certificates")
     tls.wait_for_alarms(TLS_ALARM, [])
+
+
+def test_node_without_usable_tls_files_or_copies_does_not_start(make_cluster, tmp_path):
+    tls = TlsCluster(cluster := make_cluster(), tmp_path)
+    cluster.kill("buffer-0")
+    shutil.rmtree(cluster.directory / "tls/buffer-0")
+    for options, cause in [({"usage": x509.ExtendedKeyUsageOID.CLIENT_AUTH}, "certificate purpose"),
+                           ({"address": "127.0.0.2"}, "IP address mismatch"), ({}, "does not verify")]:
+        certificate, key = create_self_signed_certificate("unusable", 1, 365, **options)
+        tls.write_files(certificate, key, tls.certificate + (certificate if options else ""))
+        check_start_is_refused(cluster, cause)
 
 
 def test_refused_authority_does_not_separate_the_nodes(make_cluster, tmp_path):

@@ -8,7 +8,8 @@ import os
 import pytest
 import requests
 
-from harness import check_problem, run_client
+import known_bugs
+from harness import check_problem, run_client, wait_until
 
 MIB = 1 << 20
 
@@ -54,6 +55,45 @@ def test_client_does_not_mix_two_versions(shared_cluster, directory, tmp_path, p
         shared_cluster.write_file(directory, new)
     is_whole_version = (tmp_path / "copy").exists() and (tmp_path / "copy").read_bytes() in (old, new)
     assert is_whole_version or download.result().returncode != 0
+
+
+@pytest.mark.parametrize("user_agent", [
+    "curl/7.88.1", "Wget/1.21.3", "rclone/v1.60.1", "libdavix/0.8.4 neon/0.0.29",
+    pytest.param("other", marks=known_bugs.expect_failure("X61: an unknown client's resume after a crash is served"))])
+def test_resume_after_a_gateway_crash_does_not_mix_two_versions(shared_cluster, directory, tmp_path, user_agent):
+    def download_rest():
+        return run_client(cluster, "curl", "-A", user_agent, "-N", "-C", "-", "-o", output_path,
+                          cluster.endpoints[0] + directory, check=False)
+
+    cluster, output_path = shared_cluster, tmp_path / "copy"
+    cluster.write_file(directory, bytes(4 * MIB))
+    with pause_read_before_last_block(cluster, download_rest):
+        wait_until(lambda: output_path.exists() and output_path.stat().st_size)
+        cluster.kill("buffer-0")
+    cluster.up()
+    wait_until(lambda: cluster.put(directory, b"n" * (4 * MIB)))
+    result = download_rest()
+    with known_bugs.check_promise():
+        assert result.returncode != 0 and "412" in result.stderr
+
+
+def test_rclone_does_not_apply_its_ranges_to_a_larger_version(shared_cluster, directory, tmp_path):
+    new = os.urandom(5 * MIB)
+    shared_cluster.write_file(directory, bytes(4 * MIB))
+    with pause_read_before_last_block(shared_cluster, lambda: run_client(
+            shared_cluster, "rclone", "copyto", "--multi-thread-cutoff=3M", f":webdav:{directory}", tmp_path / "copy",
+            check=False)) as download:
+        shared_cluster.write_file(directory, new)
+    is_whole_version = (tmp_path / "copy").exists() and (tmp_path / "copy").read_bytes() == new
+    assert is_whole_version or download.result().returncode != 0
+
+
+def test_complete_read_does_not_restrict_later_ranges(shared_cluster, directory):
+    headers = {"User-Agent": "curl/7.88.1"}
+    shared_cluster.write_file(directory, b"old")
+    shared_cluster.read_file(directory, headers=headers)
+    shared_cluster.write_file(directory, b"new")
+    assert wait_until(lambda: shared_cluster.get(directory, headers=headers | {"Range": "bytes=1-"})).content == b"ew"
 
 
 def test_proxied_ranges_keep_their_replica(cluster):

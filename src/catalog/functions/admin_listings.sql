@@ -94,17 +94,40 @@ BEGIN
   RETURN to_jsonb(ARRAY(SELECT get_path(entry_id) FROM entries WHERE is_protected ORDER BY 1));
 END $$;
 
-CREATE FUNCTION list_deletes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
+CREATE FUNCTION find_deletes(request jsonb, min_id bigint, max_id bigint) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
 DECLARE prefix text := rtrim(request->>'path', '/') || '/';
 BEGIN
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('delete_id', log_id, 'deleted_at_s', deleted_at_s, 'user', user_name,
                               'operation', operation, 'path', path)
     FROM delete_log, unnest(paths) path
-    WHERE request->>'user' IN ('', user_name)
+    WHERE log_id BETWEEN min_id AND max_id AND request->>'user' IN ('', user_name)
           AND (starts_with(path || '/', prefix)
                OR (operation = 'delete_directory' AND starts_with(prefix, path || '/')))
     ORDER BY log_id DESC LIMIT (request->>'limit')::int));
+END $$;
+
+CREATE FUNCTION list_deletes(request jsonb) RETURNS jsonb LANGUAGE sql STABLE AS $$
+  SELECT find_deletes(request, 0, (SELECT max(log_id) FROM delete_log))
+$$;
+
+CREATE FUNCTION scan_deletes(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
+DECLARE
+  max_path_count CONSTANT int := 100000;
+  max_id bigint := request->>'max_delete_id';
+  min_id bigint;
+  row_path_count int;
+  path_count int := 0;
+BEGIN
+  FOR min_id, row_path_count IN
+    SELECT log_id, cardinality(paths) FROM delete_log WHERE log_id <= max_id ORDER BY log_id DESC
+  LOOP
+    path_count := path_count + row_path_count;
+    EXIT WHEN path_count >= max_path_count;
+  END LOOP;
+  RETURN jsonb_build_object('deletes', find_deletes(request->'filter', min_id, max_id),
+                            'next_delete_id', CASE WHEN path_count >= max_path_count THEN min_id - 1 ELSE 0 END);
 END $$;
 
 CREATE FUNCTION get_directory_usage(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$

@@ -23,14 +23,24 @@ CREATE FUNCTION check_resumed_read(request jsonb) RETURNS jsonb LANGUAGE plpgsql
 DECLARE
   max_unreceived_bytes CONSTANT bigint := 64 << 20;  -- What sockets and proxies can discard of the bytes sent.
   open_end_offset CONSTANT bigint := 9223372036854775807;
+  repeat_window_s CONSTANT float8 := 60;  -- Short, because a new download can have the same ranges.
   key uuid := get_reader_key(request->'range');
   resume_offset bigint := request#>>'{range,start_offset}';
 BEGIN
-  PERFORM FROM cut_reads
+  PERFORM FROM (SELECT reader_key, file_id, end_offset, uptime_s, cut_offset max_offset,
+                       greatest(start_offset, cut_offset - max_unreceived_bytes) min_offset FROM cut_reads
+                UNION ALL
+                SELECT reader_key, file_id, end_offset, uptime_s, end_offset, start_offset FROM open_transfers) reads
   WHERE reader_key = key AND file_id <> (request#>>'{range,file_id}')::bigint
         AND bypass_index(uptime_s) >= get_service_time() - get_cut_read_lifetime_s()
-        AND resume_offset > greatest(start_offset, cut_offset - max_unreceived_bytes) AND resume_offset <= cut_offset
+        AND resume_offset > min_offset AND resume_offset <= max_offset
         AND (request#>>'{range,end_offset}')::bigint IN (end_offset, open_end_offset);
+  IF NOT FOUND AND (request->'refuses_repeat')::boolean THEN
+    PERFORM FROM cut_reads
+    WHERE reader_key = key AND file_id <> (request#>>'{range,file_id}')::bigint
+          AND bypass_index(uptime_s) >= get_service_time() - repeat_window_s
+          AND start_offset = resume_offset AND end_offset = (request#>>'{range,end_offset}')::bigint;
+  END IF;
   IF NOT FOUND THEN RETURN '{}'; END IF;
   RETURN make_error('precondition_failed', format(
     '%s was replaced since the interrupted read that this Range continues; read it from the start, or send If-Range',

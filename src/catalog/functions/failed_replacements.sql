@@ -11,12 +11,23 @@ BEGIN
   DELETE FROM failed_replacements WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM failed_replacements WHERE uptime_s < cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED));
   INSERT INTO failed_replacements SELECT id, request->>'user', get_service_time() WHERE is_file_id(id);
-  RETURN '{}';
+  RETURN close_transfer(jsonb_build_object('transfer', jsonb_build_object('range', request, 'read_id', '')));
 END $$;
 
 CREATE FUNCTION check_cleanup_delete(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE id bigint := (resolve_path(request->>'path')).entry_id;
+DECLARE
+  open_upload_window_s CONSTANT float8 := 900;  -- Exceeds a renewal interval plus rclone's I/O timeout, 300 s each.
+  id bigint := (resolve_path(request->>'path')).entry_id;
+  key uuid := get_reader_key(request);
 BEGIN
+  PERFORM FROM open_transfers
+  WHERE is_file_id(id) AND reader_key = key AND read_id = ''
+        AND bypass_index(uptime_s) >= get_service_time() - open_upload_window_s;
+  IF FOUND THEN
+    RETURN make_error('precondition_failed', format(
+      '%s is a complete file, not the remains of the unfinished upload; it can be deleted after the next upload to it, '
+      'or %s s after the interrupted one', request->>'path', open_upload_window_s));
+  END IF;
   PERFORM FROM failed_replacements
   WHERE file_id = id AND user_name = request->>'user'
         AND bypass_index(uptime_s) >= get_service_time() - get_cleanup_window_s();

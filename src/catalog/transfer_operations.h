@@ -1,0 +1,30 @@
+// A gateway that dies sends neither RecordCutRead nor RecordFailedReplacement. So a transfer can be recorded in
+// advance, and CheckResumedRead and CheckCleanupDelete treat it as failed until it is closed.
+#pragma once
+
+#include "catalog/read_operations.h"
+
+namespace fta::catalog {
+
+// A repeat restarts the record's lifetime, which is at least 15 minutes.
+struct OpenTransfer {
+  FTA_OPERATION(open_transfer, batched, Empty)
+  RequestedRange range;  // An upload has only the user and the path.
+  std::string read_id;   // Empty for an upload, whose end thus also closes the user's earlier uploads to the path.
+  FTA_FIELDS(OpenTransfer, range, read_id)
+};
+
+struct CloseTransfer {
+  FTA_OPERATION(close_transfer, batched, Empty)
+  OpenTransfer transfer;
+  FTA_FIELDS(CloseTransfer, transfer)
+};
+
+// ExpireRecords aborts an upload that has been neither begun nor renewed for 24 hours.
+struct RenewUpload {
+  FTA_OPERATION(renew_upload, single, Empty)
+  FileId file_id;
+  FTA_FIELDS(RenewUpload, file_id)
+};
+
+}  // namespace fta::catalog

@@ -1,0 +1,54 @@
+// Keeps the catalog's records of a running transfer from expiring.
+#pragma once
+
+#include "catalog/transfer_operations.h"
+#include "common/clock.h"
+#include "gateway/gateway.h"
+
+namespace fta::gateway {
+
+class RenewalTimer {
+ public:
+  explicit RenewalTimer(const Settings& settings) : interval_s_(std::min(settings.idle_timeout_s, kMaxIntervalS)) {}
+
+  // Returns true, and starts the next interval, if the current one has ended.
+  bool restart_if_due() {
+    if (get_monotonic_s() < started_at_s_ + interval_s_) return false;
+    started_at_s_ = get_monotonic_s();
+    return true;
+  }
+
+ private:
+  static constexpr double kMaxIntervalS = 300;
+  double interval_s_;
+  double started_at_s_ = get_monotonic_s();
+};
+
+// See catalog/transfer_operations.h. The record is closed on destruction.
+class TransferRecord {
+ public:
+  TransferRecord(Gateway& gateway, catalog::OpenTransfer transfer)
+      : gateway_(gateway), transfer_(std::move(transfer)), timer_(gateway.get_settings()) {}
+  TransferRecord(const TransferRecord&) = delete;
+  TransferRecord& operator=(const TransferRecord&) = delete;
+  ~TransferRecord() {
+    if (is_open_) gateway_.record_or_retry(catalog::CloseTransfer{transfer_});
+  }
+
+  // Call it before each part of the transfer.
+  Status open_or_renew() {
+    if (!std::exchange(is_open_, true) || timer_.restart_if_due()) FTA_TRY(gateway_.get_catalog().call(transfer_));
+    return {};
+  }
+
+  // For a failed transfer: closing the record could overtake the delayed record of the failure.
+  void skip_close() { is_open_ = false; }
+
+ private:
+  Gateway& gateway_;
+  catalog::OpenTransfer transfer_;
+  RenewalTimer timer_;
+  bool is_open_ = false;
+};
+
+}  // namespace fta::gateway

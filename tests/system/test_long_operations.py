@@ -1,0 +1,44 @@
+"""Neither the duration of an upload nor the length of the delete log makes a request fail."""
+
+import time
+
+import pytest
+
+pytestmark = pytest.mark.settings(catalog_members=1)
+
+
+@pytest.mark.settings(idle_timeout_s=5)  # Also the interval between renewals.
+def test_upload_that_progresses_outlasts_a_day(cluster):
+    chunks = []
+
+    def send_until(condition, timeout_s):
+        deadline_s = time.monotonic() + timeout_s
+        while time.monotonic() < deadline_s and not cluster.query_catalog(f"SELECT {condition}")[0][0]:
+            chunks.append(bytes(10_000))
+            yield chunks[-1]
+            time.sleep(0.1)
+
+    def generate_body():
+        yield from send_until("EXISTS (SELECT FROM uploads)", 60)
+        cluster.query_catalog("UPDATE uploads SET uptime_s = uptime_s - 80000")
+        yield from send_until("(SELECT max(uptime_s) >= 0 FROM uploads)", 20)
+        # The log row disappears at the next expire_records.
+        cluster.query_catalog("UPDATE uploads SET uptime_s = uptime_s - 80000;"
+                              "INSERT INTO delete_log (deleted_at_s, user_name, operation, paths)"
+                              " VALUES (0, 'user', 'delete', '{/a}'); UPDATE delete_log SET uptime_s = -1e12")
+        yield from send_until("NOT EXISTS (SELECT FROM delete_log)", 60)
+
+    cluster.write_file("/file", generate_body())
+    assert not cluster.query_catalog("SELECT 1 FROM delete_log")
+    assert cluster.read_file("/file") == b"".join(chunks)
+
+
+def test_delete_log_is_searched_in_bounded_calls(cluster):
+    cluster.query_catalog("INSERT INTO delete_log (deleted_at_s, user_name, operation, paths)"
+                          " SELECT 0, 'user', 'delete', array_fill('/other'::text, '{49999}') || ('/a/' || number)"
+                          " FROM generate_series(1, 7) number")
+    for limit in (3, 100):
+        paths = [row["path"] for row in cluster.run_fta_json("deletes", "/a", "--limit", limit)]
+        assert paths == [f"/a/{number}" for number in range(7, 0, -1)][:limit]
+    page = cluster.request("POST", "/api/admin/scan_deletes", json={"filter": {"path": "/a"}}).json()
+    assert [row["path"] for row in page["deletes"]] == ["/a/7", "/a/6"]
