@@ -163,9 +163,11 @@ class BackupNode {
   Status start_stream() {
     FTA_TRY(stop_child(stream_pid_));
     FTA_TRY(session_->connect());
+    ClusterConfig config = config_;
+    config.nodes.push_back(session_->get_primary().node);  // All members of config_ can have been replaced.
     // R7: a new or older catalog must not get into the backup.
-    FTA_TRY(catalog::Membership::check_catalog(config_, node_, kCatalogTimeoutS));
-    FTA_TRY(check_confirmed_wal());
+    FTA_TRY(catalog::Membership::check_catalog(config, node_, kCatalogTimeoutS));
+    FTA_TRY(check_confirmed_wal(config));
     const bool has_base = !find_newest_base(list_chains(node_.data_directory)).empty();
     FTA_TRY(session_->record_base_backup(has_base || attempt_.publication_lsn));
     FTA_TRY(select_chain());
@@ -184,11 +186,11 @@ class BackupNode {
 
   // Halts the cluster if the catalog lacks a commit that this node has confirmed, which node.json need not show. The
   // call also tells a primary that started without this node to wait for it.
-  Status check_confirmed_wal() const {
+  Status check_confirmed_wal(const ClusterConfig& config) const {
     const Confirmation confirmation =
         find_last_confirmation(list_chains(node_.data_directory)).value_or(Confirmation());
-    catalog::Catalog catalog(config_, {node_.name, confirmation.position, catalog::exit_with_alarm, false});
-    FTA_TRY(catalog.call(catalog::make_backup_inventory(config_), kCatalogTimeoutS));
+    catalog::Catalog catalog(config, {node_.name, confirmation.position, catalog::exit_with_alarm, false});
+    FTA_TRY(catalog.call(catalog::make_backup_inventory(config), kCatalogTimeoutS));
     return {};
   }
 

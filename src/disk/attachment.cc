@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "catalog/member_history.h"
 #include "catalog/membership.h"
 #include "catalog/retry.h"
 #include "disk/admission.h"
@@ -94,6 +95,12 @@ Result<std::jthread> attach_disk(const fs::path& config_path, ClusterConfig& con
 
   const auto identity_file =
       std::make_shared<File>(wait_for_disk(*disk, config, node, get_alarm_path(cluster_directory, node.name)));
+  // The wait can outlast every member of `config`.
+  if (const auto current = load_cluster_config(absolute_config_path);
+      current && catalog::list_member_addresses(*current) != catalog::list_member_addresses(config)) {
+    spdlog::info("the catalog members in {} have changed; restarting to use them", absolute_config_path.native());
+    restart_process(arguments);
+  }
   if (node.role == Role::tape) {
     std::ranges::find(config.libraries, node.library, &LibraryConfig::name)->directory = ".";
   } else {

@@ -11,14 +11,14 @@ FULL_HOST = ('nodes = [{role = "catalog"}, {role = "buffer"}, {role = "tape", dr
 class Inventory:
     """Host `index` is named host{index}, and has the TOML keys entries[index]."""
 
-    def __init__(self, make_cluster, subnet, **settings):
+    def __init__(self, make_cluster, subnet, host_count=5, **settings):
         self.directory = make_cluster().directory
         self.directory.chmod(0o755)
         self.path = self.directory / "inventory.toml"
         self.settings = DEFAULT_SETTINGS | settings
         self.entries = dict.fromkeys(range(3), FULL_HOST)
-        self.addresses = [f"127.{subnet}.{os.getpid() % 250}.{index + 1}" for index in range(5)]
-        self.hosts = [make_cluster(self.directory / f"host{index}") for index in range(5)]
+        self.addresses = [f"127.{subnet}.{os.getpid() % 250}.{index + 1}" for index in range(host_count)]
+        self.hosts = [make_cluster(self.directory / f"host{index}") for index in range(host_count)]
         run_fta("cluster", "create-secrets", self.directory / "secrets")
 
     def write_file(self):
