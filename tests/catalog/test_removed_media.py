@@ -65,3 +65,24 @@ def test_upgrade_restores_the_removed_pool_of_a_lost_file(catalog, has_returned)
     catalog.servers.append(catalog.servers[0])  # The new tape's id selects a third server.
     catalog.archive([catalog.get_value("SELECT max(tape_id) FROM tapes"), 4])
     assert catalog.look_up("/file")["locality"] == "disk_and_tape"
+
+
+def register_library(catalog, name, failure_domain, pool):
+    return catalog.call("register_drives", **catalog.register(f"server-of-{name}", "tape"), library=name,
+                        failure_domain=failure_domain, pool=pool, tape_count=1, tape_capacity_bytes=10**6,
+                        drive_names=[f"drive-of-{name}"])
+
+
+def test_new_library_cannot_put_two_pools_of_a_class_into_one_failure_domain(catalog):
+    assert "library_id" in register_library(catalog, "first", "rack", "extra")
+    add_tape(catalog, "first", "pool-0")
+    refusal = register_library(catalog, "second", "rack", "pool-1")
+    assert "would share the failure domain rack" in refusal.get("error_message", "")
+    assert catalog.query("SELECT name FROM libraries WHERE name = 'second'") == []
+    assert "library_id" in register_library(catalog, "third", "rack", "pool-0")
+
+
+def test_shared_failure_domain_does_not_prevent_tapes_in_another_one(catalog):
+    catalog.query("UPDATE libraries SET failure_domain = 'shared'")
+    assert "library_id" in register_library(catalog, "new", "rack", "pool-1")
+    add_tape(catalog, "new", "pool-1")

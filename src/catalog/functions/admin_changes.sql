@@ -84,20 +84,27 @@ BEGIN
   RETURN make_item_count(cardinality(node_ids));
 END $$;
 
--- Returns the error if two of the pools have tapes in one failure domain, counting a planned tape of `added_pool_id` in
--- `added_library_id`. Precondition: the cluster's row is locked, which serializes changes of pools and classes.
+-- Returns the error if two of the pools have tapes in one failure domain. With a planned tape of `added_pool_id`, it
+-- checks only `added_domain`. Precondition: the cluster's row is locked, which serializes changes of pools and classes.
 CREATE FUNCTION check_failure_domains(class_name text, pool_ids int[], added_pool_id int,
-                                      added_library_id int) RETURNS jsonb
+                                      added_domain text) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT make_error('invalid_argument', format('pools %s of storage class %s would share the failure domain %s',
                                                        string_agg(DISTINCT pool, ' and '), class_name, failure_domain))
-          FROM (SELECT (SELECT name FROM pools WHERE pool_id = placed.pool_id) pool,
-                       (SELECT failure_domain FROM libraries WHERE library_id = placed.library_id)
-                FROM (SELECT pool_id, library_id FROM tapes WHERE NOT is_removed
-                      UNION SELECT added_pool_id, added_library_id) placed
-                WHERE pool_id = ANY (pool_ids)) domains
+          FROM (SELECT (SELECT name FROM pools WHERE pool_id = placed.pool_id) pool, failure_domain
+                FROM (SELECT pool_id, (SELECT failure_domain FROM libraries WHERE library_id = used.library_id)
+                      FROM (SELECT DISTINCT pool_id, library_id FROM tapes WHERE NOT is_removed) used
+                      UNION SELECT added_pool_id, added_domain) placed
+                WHERE pool_id = ANY (pool_ids) AND failure_domain = coalesce(added_domain, failure_domain)) domains
           GROUP BY failure_domain HAVING count(DISTINCT pool) > 1 LIMIT 1);
+END $$;
+
+-- Returns the error if a storage class forbids a tape of `pool` in `domain`. Precondition: as above.
+CREATE FUNCTION check_tape_placement(pool int, domain text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT refusal FROM storage_classes, check_failure_domains(name, pool_ids, pool, domain) refusal
+          WHERE pool = ANY (pool_ids) AND refusal IS NOT NULL LIMIT 1);
 END $$;
 
 CREATE FUNCTION add_blank_tapes(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -128,8 +135,7 @@ BEGIN
          THEN make_error('invalid_argument', format('tape_count is %s; expected 1 to %s', tape_count, max_tape_count))
          WHEN coalesce(capacity, 0) NOT BETWEEN min_capacity_bytes AND 1e15
          THEN make_error('invalid_argument', format('capacity_bytes is %s; expected 10 kB to 1 PB', capacity)) END,
-    (SELECT refusal FROM storage_classes, check_failure_domains(name, pool_ids, pool, library.library_id) refusal
-     WHERE pool = ANY (pool_ids) AND refusal IS NOT NULL LIMIT 1));
+    check_tape_placement(pool, library.failure_domain));
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM add_tapes(library, pool, tape_count, capacity);
   RETURN to_jsonb(ARRAY(

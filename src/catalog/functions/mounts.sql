@@ -13,10 +13,18 @@ END $$;
 
 CREATE FUNCTION register_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  node int := (SELECT node_id FROM nodes WHERE incarnation = (request->>'incarnation')::bigint FOR UPDATE);
+  node int;
   drive_names text[] := to_text_array(request->'drive_names');
   library libraries;
+  refusal jsonb;
 BEGIN
+  IF (request->>'tape_count')::int > 0 AND NOT EXISTS (SELECT FROM libraries WHERE name = request->>'library') THEN
+    PERFORM FROM cluster FOR UPDATE;
+    refusal := check_tape_placement((SELECT pool_id FROM pools WHERE name = request->>'pool'),
+                                    request->>'failure_domain');
+    IF refusal IS NOT NULL THEN RETURN refusal; END IF;
+  END IF;
+  node := (SELECT node_id FROM nodes WHERE incarnation = (request->>'incarnation')::bigint FOR UPDATE);
   IF node IS NULL THEN RETURN make_fenced_error('incarnation'); END IF;
   INSERT INTO libraries (name, failure_domain) VALUES (request->>'library', request->>'failure_domain')
   ON CONFLICT DO NOTHING RETURNING * INTO library;
