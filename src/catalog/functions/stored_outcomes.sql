@@ -21,3 +21,16 @@ BEGIN
     to_jsonb(concat_ws(E'\n', arguments#>>'{identity,key}', operation,
                        md5((arguments - 'identity' - 'caller')::text)))));  -- A repeat can have a renewed token.
 END $$;
+
+-- Returns the outcome that commit 36844ca or an older one has stored for this call, or null. Those kept the outcomes
+-- of three of these operations, under the request's own identity.
+CREATE FUNCTION find_legacy_outcome(operation text, arguments jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  key uuid := get_request_key(arguments);
+  details text;
+BEGIN
+  IF operation NOT IN ('add_blank_tapes', 'remove_pool', 'start_migration') THEN RETURN NULL; END IF;
+  details := CASE operation WHEN 'remove_pool' THEN arguments->>'name' ELSE (arguments - 'identity')::text END;
+  RETURN (SELECT outcome FROM request_outcomes
+          WHERE has_key(request_key, key) AND fingerprint = md5(operation || ' ' || details)::uuid);
+END $$;

@@ -6,6 +6,7 @@ CREATE FUNCTION format_request_call(name text) RETURNS text LANGUAGE sql STABLE
 RETURN format(CASE WHEN name = ANY (list_outcome_operations())
                    THEN 'call_identity := make_call_identity(%1$L, requests->request_index);
                          response := coalesce(find_outcome(call_identity, %1$L),
+                                              find_legacy_outcome(%1$L, requests->request_index),
                                               store_outcome(call_identity, %1$L, %1$I(requests->request_index)))::text;'
                    ELSE 'response := %1$I(requests->request_index)::text;' END, name);
 
