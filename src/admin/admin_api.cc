@@ -84,26 +84,37 @@ concept NameListChange = std::same_as<typename Operation::Response, catalog::Ite
   &Operation::names;
 };
 
-// The catalog refuses a list without a change if it refuses one name. Each is then sent alone, so that it fails alone.
+// Sends a refused list again in parts, and splits each refused part in turn, so that a bad name fails alone.
 template <NameListChange Operation>
-Result<json::value> change_names(catalog::Catalog& catalog, Operation operation) {
-  const auto count = catalog.call(operation);
-  if (count) return to_json(*count);
-  if (count.error().is_retryable()) return tl::unexpected(count.error());
-  NameListOutcome outcome;
+Status change_names_in_parts(catalog::Catalog& catalog, Operation operation, NameListOutcome& outcome) {
+  constexpr ptrdiff_t kPartCount = 16;  // Halves would take two calls for each name if most names are bad.
   const std::vector<std::string> names = std::exchange(operation.names, {});
-  for (const std::string& name : names) {
-    operation.names = {name};
+  const ptrdiff_t part_size = (std::ssize(names) + kPartCount - 1) / kPartCount;
+  for (ptrdiff_t start = 0; start < std::ssize(names); start += part_size) {
+    operation.names.assign(names.begin() + start, names.begin() + std::min(start + part_size, std::ssize(names)));
     const auto result = catalog.call(operation);
     if (result) {
       outcome.item_count += result->item_count;
     } else if (result.error().is_retryable()) {
       return tl::unexpected(result.error());
+    } else if (operation.names.size() > 1) {
+      FTA_TRY(change_names_in_parts(catalog, operation, outcome));
     } else {
-      outcome.failed.push_back({name, result.error().code, result.error().message});
+      outcome.failed.push_back({operation.names.front(), result.error().code, result.error().message});
     }
   }
-  if (outcome.failed.size() == names.size()) return tl::unexpected(count.error());
+  return {};
+}
+
+// The catalog refuses a list without a change if it refuses one name.
+template <NameListChange Operation>
+Result<json::value> change_names(catalog::Catalog& catalog, const Operation& operation) {
+  const auto count = catalog.call(operation);
+  if (count) return to_json(*count);
+  if (count.error().is_retryable()) return tl::unexpected(count.error());
+  NameListOutcome outcome;
+  FTA_TRY(change_names_in_parts(catalog, operation, outcome));
+  if (outcome.failed.size() == operation.names.size()) return tl::unexpected(count.error());
   return to_json(outcome);
 }
 

@@ -124,3 +124,16 @@ def test_unknown_drive_name_fails_alone(shared_cluster):
     assert result.returncode == 1 and 'no drive named "unknown"' in result.stderr
     assert [drive["name"] for drive in shared_cluster.run_fta_json("drive", "ls") if drive["state"] != "up"] == [name]
     shared_cluster.run_fta("drive", "up", name)
+
+
+def test_bad_names_in_a_long_list_take_few_catalog_calls(cluster):
+    def count_calls():
+        return cluster.query_catalog("SELECT count(*) FROM request_outcomes")[0][0]
+
+    names = cluster.run_fta_json("tape", "add", "--library=library-0", "--count=1000")
+    previous_count = count_calls()
+    outcome = get_json(cluster.request("POST", "/api/admin/retire_tapes",
+                                       json={"names": [*names[:300], "first", *names[300:], "second"]}))
+    assert (outcome["item_count"], [item["name"] for item in outcome["failed"]]) == (1000, ["first", "second"])
+    assert {tape["name"] for tape in cluster.run_fta_json("tape", "ls") if tape["state"] == "retired"} == set(names)
+    assert count_calls() - previous_count < 100
