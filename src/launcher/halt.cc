@@ -51,11 +51,15 @@ class Acceptance {
       }
     }
     if (!quarantine_.is_dry_run) {
-      FTA_TRY(run_query(connection_, fmt::format("SELECT setval('incarnations_incarnation_seq', "
-                                                 "greatest(nextval('incarnations_incarnation_seq'), {0}) + {1}),"
-                                                 "setval('tapes_tape_id_seq', nextval('tapes_tape_id_seq') + {1}); "
-                                                 "UPDATE cluster SET cluster_id = cluster_id",
-                                                 seen_incarnation, kIdMargin)));
+      // Tape ids skip as many as the incarnations, which show the margins of the acceptances among the lost commits.
+      const std::string sql = fmt::format(R"sql(
+        SELECT setval('incarnations_incarnation_seq', incarnation + skipped_count),
+               setval('tapes_tape_id_seq', nextval('tapes_tape_id_seq') + skipped_count)
+        FROM nextval('incarnations_incarnation_seq') incarnation,
+             LATERAL (SELECT greatest({} - incarnation, 0) + {} skipped_count) margin;
+        UPDATE cluster SET cluster_id = cluster_id)sql",
+                                          seen_incarnation, kIdMargin);
+      FTA_TRY(run_query(connection_, sql));
     }
     const ClusterConfig& config = host_.get_config();
     for (const disk::Disk& disk : host_.list_disks()) {
