@@ -92,7 +92,9 @@ def set_next_transaction_id(catalog, name, transaction_id):
                        input=sql, text=True, check=True, user=data_directory.owner(), cwd=data_directory)
 
     catalog.directory.chmod(0o755)
-    (data_directory / "standby.signal").unlink(missing_ok=True)
+    # The killed postmaster's pid exists until init reaps it, and PostgreSQL would take it for a running server.
+    for file_name in ("postmaster.pid", "standby.signal"):
+        (data_directory / file_name).unlink(missing_ok=True)
     for next_id in (0, transaction_id // 3, transaction_id // 3 * 2, transaction_id):
         if next_id:
             xact_path = data_directory / f"pg_xact/{next_id // (4 * XACT_FILE_BYTES):04X}"
