@@ -13,7 +13,7 @@ import pytest
 
 from catalog_harness import MEMBERS, signal_processes, start_catalog
 from harness import DEFAULT_SETTINGS, wait_until
-from page_damage import Page, evict_shared_buffers
+from page_damage import Page, create_eviction_table, evict_shared_buffers
 from test_catalog_verification import count_stale_rows, prepare_stale_page, wait_until_independent
 
 
@@ -32,8 +32,10 @@ def wait_for_new_passes(catalog, is_failed):
 
 
 def test_standby_whose_last_restartpoint_is_a_shutdown_checkpoint_is_intact(make_cluster):
-    catalog = start_catalog(make_cluster().directory, catalog_verify_interval_s=1)
+    # A pass that meets an exclusive lock, as of a CREATE TABLE or of a vacuum's truncation, writes a restartpoint.
+    catalog = start_catalog(make_cluster().directory, catalog_verify_interval_s=1, catalog_parameters="autovacuum=off")
     name, *standbys = catalog.get_roles()
+    create_eviction_table(catalog.get_member(name), catalog.get_member(standbys[0]))
     os.kill(catalog.get_node(name)["pid"], signal.SIGTERM)
     wait_until(lambda: not catalog.get_node(name, True)["pid"])
     catalog.start(name)
