@@ -14,4 +14,6 @@ refused request returned its charge before its memory (1,030 MiB for 768). A bod
 calls run at once. A stage request of a million files peaked at 356 MiB.
 
 **Test.** `test_body_memory.py`, `PathListsTest`, `ServerTest.LimitsTheMemoryOfParsedBodies` and `bulk_items_fuzz`.
-One test caps the gateway's growth at the sum of the two budgets, with `RLIMIT_DATA`.
+One test caps the gateway's growth at the sum of the two budgets: with `RLIMIT_DATA` for one request, and by the kernel's peak of
+resident memory for eight. Its first version applied `RLIMIT_DATA` to the eight, and failed in some runs. That limit counts address
+space: in four measured runs it peaked at 786-788 MiB while 60-211 MiB were resident, and resident memory peaked at 379-382 MiB.

@@ -1,6 +1,7 @@
 """The memory that JSON bodies take in a gateway follows the limits in docs/api.md."""
 
 import concurrent.futures
+import contextlib
 import json
 import pathlib
 import re
@@ -14,6 +15,7 @@ MIB = 1 << 20
 MAX_BODY_BYTES = 64 * MIB
 BODY_BUDGET_MIB = 256
 PARSED_BUDGET_MIB = 512
+UNUSED_ADDRESS_SPACE_MIB = 256  # For each request.
 NESTED_ITEM = b"[" * 28 + b"]" * 28
 
 pytestmark = pytest.mark.settings(catalog_members=1)
@@ -33,10 +35,15 @@ class GatewayMemory:
         status = (self.process_directory / "status").read_text()
         return int(re.search(rf"{field}:\s*(\d+)", status)[1]) // 1024 - self.initial_mib
 
+    @contextlib.contextmanager
     def limit_growth(self, max_growth_mib):
-        """Makes allocations fail beyond `max_growth_mib` more private memory, whether or not it is resident."""
+        """Makes allocations fail beyond `max_growth_mib` more private address space, whether or not it is resident."""
+        pid = int(self.process_directory.name)
         limit_bytes = (self.initial_mib + self.get_growth_mib("VmData") + max_growth_mib) * MIB
-        resource.prlimit(int(self.process_directory.name), resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
+        limits = resource.prlimit(pid, resource.RLIMIT_DATA)
+        resource.prlimit(pid, resource.RLIMIT_DATA, (limit_bytes, limits[1]))
+        yield
+        resource.prlimit(pid, resource.RLIMIT_DATA, limits)
 
 
 def fill_body(prefix, item, suffix, size=MAX_BODY_BYTES):
@@ -81,11 +88,17 @@ def test_parallel_bodies_at_the_limit_stay_within_the_budgets(cluster, path, pre
     (b'{"paths":[', NESTED_ITEM, b"]}", 413), (b'{"paths":[[', NESTED_ITEM, b"]]}", 200),
     (b'{"paths":[', b'"/' + b"x" * 700 + b'"', b"]}", 200)], ids=["many_items", "one_item", "long_paths"])
 def test_gateway_serves_bodies_at_the_limit_under_a_memory_cap(cluster, prefix, item, suffix, expected_status):
-    body = fill_body(prefix, item, suffix)
-    GatewayMemory(cluster).limit_growth(BODY_BUDGET_MIB + PARSED_BUDGET_MIB)
-    assert post_in_parallel(cluster, "/api/v1/archiveinfo", body, 1, endpoint=0) == {expected_status}
-    assert post_in_parallel(cluster, "/api/v1/archiveinfo", body, 8, endpoint=0) <= {expected_status, 503}
-    cluster.write_file("/file", b"content", endpoint=0)
+    memory, body = GatewayMemory(cluster), fill_body(prefix, item, suffix)
+    cap_mib, request_count = BODY_BUDGET_MIB + PARSED_BUDGET_MIB, 8
+    with memory.limit_growth(cap_mib):
+        assert post_in_parallel(cluster, "/api/v1/archiveinfo", body, 1, endpoint=0) == {expected_status}
+    # RLIMIT_DATA also counts pages that take no memory: a body's unwritten reservation, and those that malloc_trim has
+    # returned from a thread's arena. The kernel's peak of resident memory is what must stay below `cap_mib`.
+    with memory.limit_growth(cap_mib + request_count * UNUSED_ADDRESS_SPACE_MIB):
+        statuses = post_in_parallel(cluster, "/api/v1/archiveinfo", body, request_count, endpoint=0)
+        assert statuses <= {expected_status, 503}
+        cluster.write_file("/file", b"content", endpoint=0)
+    assert memory.get_growth_mib() < cap_mib
     assert "bad_alloc" not in cluster.read_log("buffer-0")
 
 
