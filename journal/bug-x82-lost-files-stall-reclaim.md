@@ -20,3 +20,8 @@ is wrong, so erasing the original can destroy an intact file too.
 **Test.** `src/scheduler/repack_starter_test.cc`, `tests/catalog/test_lost_prefixes.py`, and
 `test_deleted_file_after_a_lost_file_is_erased` in `tests/system/test_lost_files.py`, which recalls the lost file afterwards.
 `tests/catalog/test_repack_admission.py` has the expected failure.
+
+**A truncation in the grace period.** An independent test of the fix, run by a model, kept deleting files of the tape. It was
+truncated but never erased: the leader started the repack of the prefix before the erase, that repack cannot finish, and a
+repacking tape is not erased. A tape with `lost_bytes` is now erased first, and the sweep keeps that total while the tail
+waits. The tests are `TapeWithLostFilesIsErasedBeforeItsNextRepack` and `tests/catalog/test_lost_prefixes.py`.

@@ -37,6 +37,7 @@ double get_grace_left_s(const ClusterState& state, const TapeState& tape) {
 
 bool should_repack_before_erase(const ClusterState& state, const TapeState& tape) {
   if (!tape.prefix_delete_at_s || get_grace_left_s(state, tape) == 0) return false;
+  if (tape.lost_bytes > 0) return false;  // That repack could not finish, and a repacking tape is not erased.
   // The extended repack gets the deadline of the oldest delete, so a much later one has more time after the erase.
   const double deadline_s = state.settings.reclaim_deadline_s;
   const double start_at_s = *tape.prefix_delete_at_s + (kLatestStartFraction - kGraceMargin) * deadline_s;

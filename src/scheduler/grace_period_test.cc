@@ -187,5 +187,18 @@ TEST_F(GracePeriodTest, WriteDecisionCarriesItsPreconditions) {
   EXPECT_DOUBLE_EQ(mounts[0].grace_period_s, settings.reclaim_deadline_s / 12);
 }
 
+TEST_F(GracePeriodTest, TapeWithLostFilesIsErasedBeforeItsNextRepack) {
+  add_drives(4);
+  add_scratch_tapes(10);
+  catalog::TapeInfo& tape = add_tape_with_prefix_delete();
+  advance_time(0.3);
+  tape.last_purge_uptime_s = view.uptime_s;
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
+  tape.lost_bytes = 1;
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+  advance_time(0.3);
+  EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));
+}
+
 }  // namespace
 }  // namespace fta::scheduler

@@ -16,6 +16,9 @@ def test_dead_bytes_after_the_last_lost_file_are_reclaimed(catalog):
     start_suffix_repack(catalog)
     tape = get_tape(catalog, 1)
     assert (tape["end_position"], tape["last_file_id"], tape["is_full"]) == (410, file_ids[1], True)
+    catalog.query("SELECT start_sweep(1)")
+    catalog.maintain()
+    assert get_tape(catalog, 1)["lost_bytes"] == tape["live_bytes"]  # The leader starts no repack before the erase.
     catalog.unmount(catalog.mount(1, "erase"))
     start_suffix_repack(catalog)
     tape = get_tape(catalog, 1)

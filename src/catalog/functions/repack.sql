@@ -102,7 +102,8 @@ BEGIN
   SELECT * INTO tape FROM tapes WHERE has_key(tape_id, sweep.tape_id);
   is_emptying := tape.is_repacking AND NOT is_tape_disputed(tape.tape_id);
   SELECT count(*) row_count, array_agg(file_id) file_ids, max(position) last_position,
-         array_agg(file_id) FILTER (WHERE position >= tape.repack_position) suffix_file_ids INTO page
+         array_agg(file_id) FILTER (WHERE position >= tape.repack_position OR NOT tape.is_repacking) suffix_file_ids
+  INTO page
   FROM (SELECT * FROM segments WHERE tape_id = sweep.tape_id AND position >= sweep.start_position
                                      AND ((is_emptying AND position >= tape.repack_position) OR is_damaged
                                           OR position + length > tape.intact_length OR tape.is_repack_suspended)
