@@ -16,3 +16,7 @@ upgrade have no row.
 **Cost:** one row for each truncation, and one index lookup for each listed copy.
 
 **Tests:** the two tests of suffixes in `tests/catalog/test_deleted_files.py`.
+
+**A second case:** an independent test of the fix, run by a model, removed a cartridge's file. Its copies left the listing,
+and returned when the tape became scratch, which clears `intact_length` too. The trigger now covers that, unless the data
+may still be readable. The test is `test_absent_copy_is_not_listed_after_its_tape_becomes_scratch`.

@@ -80,3 +80,13 @@ def test_copy_in_a_lost_suffix_is_not_listed_after_the_truncation(catalog):
     assert count_copies(catalog, "/1", "/2") == [2, 1]
     archive_files(catalog, [3])
     assert count_copies(catalog, "/1", "/2") == [1, 1]
+
+
+@pytest.mark.parametrize("intact_length, expected_counts", [(0, [1, 1]), (210, [2, 1])])
+def test_absent_copy_is_not_listed_after_its_tape_becomes_scratch(catalog, intact_length, expected_counts):
+    archive_files(catalog, range(2))
+    catalog.require("report_tape_loss", tape_id=1, generation=1, intact_length=intact_length)
+    catalog.delete("/0")
+    delete_file(catalog, "/1")
+    assert catalog.get_value("SELECT is_scratch FROM tapes WHERE tape_id = 1")
+    assert count_copies(catalog, "/0", "/1") == expected_counts

@@ -29,11 +29,12 @@ BEGIN
   ORDER BY batch_number DESC LIMIT 1 ON CONFLICT DO NOTHING;
   RETURN NULL;
 END $$;
--- The tail of a truncation is erased or overwritten, or a truncation clears the intact_length of a short tape.
+-- The tail of a truncation is erased or overwritten, or a truncation or reclaim clears the intact_length of a short tape.
 CREATE TRIGGER on_erased_suffix AFTER UPDATE OF end_position, tail_since_s ON tapes FOR EACH ROW
   WHEN ((OLD.tail_since_s IS NOT NULL AND OLD.end_position = ANY (OLD.truncated_lengths)
          AND (NEW.tail_since_s IS NULL OR NEW.end_position > OLD.end_position))
-        OR (OLD.intact_length IS NOT NULL AND NEW.intact_length IS NULL AND NEW.truncated_lengths <> '{}'))
+        OR (OLD.intact_length IS NOT NULL AND NEW.intact_length IS NULL
+            AND (NEW.truncated_lengths <> '{}' OR (NEW.end_position = 0 AND NOT OLD.has_salvageable_data))))
   EXECUTE FUNCTION record_erased_suffix();
 
 -- The path that the directory `id` had when `entry` of the log deleted it or one of its ancestors, or null.
