@@ -16,11 +16,17 @@ catalog call for each mount that erases something.
 
 **The remaining window.** A tape server that stalled between that call and the erase still erased a tape whose `tape
 disable` had succeeded. No check in the server closes that window, so the command now waits. The call records a permit in
-`erase_permits`, which ends with the drive's confirmation, the end of its mount, the next holder of the cartridge, or the
-restart or removal of its node. A lease expiry does not end it, because the server may only be paused. `tape disable`
+`erase_permits`, which ends with the drive's confirmation, the end of its mount, or the release of the cartridge.
+A lease expiry does not end it, because the server may only be paused. `tape disable`
 fails with a retryable error while a permit is in force, and warns if one was. Cost: a third catalog call for a mount
-that erases, and the command fails while a server that died in mid-erase stays down.
+that erases.
 
 The expected failure asserted that the command succeeds during the stall and that the data survives. It is replaced by
 `test_disable_succeeds_only_after_a_permitted_erase_and_reports_it` and
 `test_restart_of_a_tape_server_ends_its_permit_to_erase`.
+
+**A removed server.** At first the restart or removal of the node ended a permit too. An independent test of that fix, run by
+a model, paused the server and ran `fta node remove`: the command succeeded, and the resumed server erased the tape. Neither
+event shows that the process is gone. The cartridge's lock does, so the command now asks a live server of the library whether
+it is free. Cost: with an unconfirmed permit, the command fails while no server of the library is up, although the tape is
+disabled. The test is `test_permit_of_a_removed_tape_server_ends_only_with_its_process`.

@@ -153,7 +153,7 @@ void add_operator_routes(const node::NodeContext& context, Effect effect) {
       }
       if constexpr (std::same_as<Operation, catalog::SetTapesDisabled>) {
         if (operation.is_disabled) {
-          const auto warnings = FTA_TRY(wait_for_erases(context.get_catalog(), operation.names));
+          const auto warnings = FTA_TRY(wait_for_erases(context, operation.names));
           if (!warnings.empty()) response.get_object()["warnings"] = to_json(warnings);
         }
       }

@@ -2,9 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
-#include "catalog/admin_operations.h"
+#include "admin/library_servers.h"
 #include "catalog/namespace_operations.h"
 #include "common/copy_address.h"
 #include "node/addressing.h"
@@ -24,17 +22,9 @@ Status check_file_is_deleted(const node::NodeContext& context, FileId file_id) {
 
 // Tries each live server of the tape's library.
 Result<std::unique_ptr<http::Stream>> open_copy(const node::NodeContext& context, const CopyAddress& address) {
-  const auto tapes = FTA_TRY(context.get_catalog().call(catalog::DescribeTapes{.names = {address.tape}}));
-  if (tapes.empty()) return make_error(ErrorCode::not_found, "there is no tape named {:?}", address.tape);
-  std::set<std::string> server_names;
-  for (const catalog::DriveRow& drive : FTA_TRY(context.get_catalog().call(catalog::ListDrives{}))) {
-    if (drive.library == tapes[0].library) server_names.insert(drive.node);
-  }
-  Result<std::unique_ptr<http::Stream>> stream =
-      make_error(ErrorCode::unavailable, "no tape server of library {} is up", tapes[0].library);
-  const auto node_list = context.membership.get_nodes();
-  for (const catalog::NodeInfo& node : node_list->nodes) {
-    if (!node.is_alive || !server_names.contains(node.name)) continue;
+  Result<std::unique_ptr<http::Stream>> stream;
+  const auto servers = FTA_TRY(list_library_servers(context, address.tape));
+  for (const catalog::NodeInfo& node : servers) {
     stream = context.client.open_download({.url = node.url +
                                                   http::encode_path(format_copy_address(kExtractionPrefix, address)) +
                                                   node::format_recipient_query(node.node_id)});

@@ -95,8 +95,9 @@ struct SetTapesDisabled {
 struct ErasePermit {
   std::string tape;
   std::string node;
+  MountId mount_id;
   bool has_ended = false;  // The drive has erased the tail, or can no longer do so.
-  FTA_FIELDS(ErasePermit, tape, node, has_ended)
+  FTA_FIELDS(ErasePermit, tape, node, mount_id, has_ended)
 };
 
 // Not an operator call. For disabled tapes, the permits of BeginMount that were in force when they were disabled.

@@ -27,6 +27,14 @@ inline constexpr const char* kDirectoryLocalityError = "is a directory";
 inline constexpr const char* kStatusTarget = "/api/admin/status";
 inline constexpr const char* kAuditTarget = "/api/admin/audit";
 
+// On tape servers. Takes a CartridgeLockQuery, and returns whether a drive of any server holds that cartridge.
+inline constexpr const char* kCartridgeLockTarget = "/api/internal/cartridge-lock";
+
+struct CartridgeLockQuery {
+  std::string tape;
+  FTA_FIELDS(CartridgeLockQuery, tape)
+};
+
 // A deep audit reads whole disks. A dead node is detected by its lease.
 inline constexpr double kAuditTimeoutS = 7 * 86'400;
 

@@ -11,6 +11,7 @@
 #include "common/progress.h"
 #include "common/random.h"
 #include "node/audit_route.h"
+#include "tape/cartridge_lock_route.h"
 #include "tape/drive_worker.h"
 #include "tape/extraction_route.h"
 #include "tape/library_audit.h"
@@ -218,6 +219,7 @@ Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context
   const auto registration =
       FTA_TRY(catalog::retry_while_unavailable([&] { return context.get_catalog().call(request); }));
   FTA_TRY(catalog::retry_while_unavailable([&] { return ensure_library_scan(context, *library, started_at_s); }));
+  add_cartridge_lock_route(context, *library);
   add_extraction_route(context, *library);
   node::add_audit_route(context, [&context, library](bool is_deep, const std::stop_token& stop) {
     return audit_library(context, *library, is_deep, stop);

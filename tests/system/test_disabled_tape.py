@@ -68,3 +68,19 @@ def test_restart_of_a_tape_server_ends_its_permit_to_erase(cluster):
     cluster.run_fta("tape", "disable", tape)
     wait_until_no_mount(cluster)
     assert count_tapes_containing(cluster, content) == 1
+
+
+@pytest.mark.settings(tape_copies=1, libraries=1, tape_servers=2, drives=2, catalog_members=1, delete_grace_fraction=0)
+def test_permit_of_a_removed_tape_server_ends_only_with_its_process(cluster):
+    tape, content, pause = pause_permitted_erase(cluster)
+    server = pause.wait_until_reached()
+    with pause:
+        cluster.pause(server)
+        wait_until(lambda: cluster.run_fta("node", "remove", server, check=False).returncode == 0)
+        response = cluster.request("POST", "/api/admin/set_tapes_disabled", json={"names": [tape], "is_disabled": True})
+        cluster.kill(server)
+    check_problem(response, 503)
+    assert f"tape server {server} has not confirmed an erase" in response.text
+    assert f"tape {tape} was being erased" in cluster.run_fta("tape", "disable", tape).stderr
+    wait_until_no_mount(cluster)
+    assert count_tapes_containing(cluster, content) == 1

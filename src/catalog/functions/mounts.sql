@@ -40,9 +40,6 @@ BEGIN
     SELECT mount_id FROM mounts WHERE node_id = node
     AND (SELECT name <> ALL (drive_names) OR library_id <> library.library_id FROM drives
          WHERE drive_id = mounts.drive_id)));
-  -- A process makes this call only at its start, so the node's previous process is gone.
-  PERFORM end_erase_permits(ARRAY(SELECT mount_id FROM erase_permits WHERE tape_id > 0 AND node_id = node
-                                  AND incarnation <> (request->>'incarnation')::bigint));
   DELETE FROM drives WHERE node_id = node AND name <> ALL (drive_names);
   INSERT INTO drives (name, node_id, library_id) SELECT unnest(drive_names), node, library.library_id
   ON CONFLICT (name) DO UPDATE SET node_id = node, library_id = library.library_id;

@@ -8,7 +8,6 @@ CREATE TABLE erase_permits (
   tape_id int PRIMARY KEY,
   mount_id bigint NOT NULL UNIQUE,
   node_id int NOT NULL,
-  incarnation bigint NOT NULL,
   has_ended boolean NOT NULL DEFAULT false
 );
 
