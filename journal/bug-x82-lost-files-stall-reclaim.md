@@ -9,8 +9,7 @@ repacked.
 
 **Fix.** The sweep records each tape's `lost_bytes`. They reserve no space, a repack with nothing else holds no slot, and
 the alarm names `fta lost`. The tape is also truncated after its last lost file, which erases the deleted files behind it
-(`lost_prefixes.sql`). That does not apply to a repack that an operator requested, which would restart before the erase,
-nor if the lost file's trailer is unreadable, which the drive checks before it writes.
+(`lost_prefixes.sql`). That does not apply if the lost file's trailer is unreadable, which the drive checks before it writes.
 
 **Still open.** Deleted files before a lost one. A write discards all that follows it, so the lost file must move first.
 A segment that fails with I/O errors cannot be copied, yet can be intact at the next read (X32): no fix keeps both P1 and
@@ -25,3 +24,8 @@ is wrong, so erasing the original can destroy an intact file too.
 truncated but never erased: the leader started the repack of the prefix before the erase, that repack cannot finish, and a
 repacking tape is not erased. A tape with `lost_bytes` is now erased first, and the sweep keeps that total while the tail
 waits. The tests are `TapeWithLostFilesIsErasedBeforeItsNextRepack` and `tests/catalog/test_lost_prefixes.py`.
+
+**A requested repack.** A review by a model found that `tape repack` or `tape retire` had the same effect, before or after the
+truncation, and so had a file that was found lost only after it. A repack with only lost files left now always yields to a
+pending tail, and a requested one restarts after the erase. The tests are `RequestedRepackOfOnlyLostFilesWaitsForTheErase`,
+two in `tests/catalog/test_lost_prefixes.py`, and the second case of the system test.

@@ -47,6 +47,11 @@ struct TapeState : catalog::TapeInfo {
   bool is_blocked_by_lost_files() const {
     return is_repacking && lost_bytes > 0 && live_bytes - repack_position <= lost_bytes;
   }
+  // True if it has been truncated after lost files, its only live ones. A repack would just keep its tail from the
+  // erase.
+  bool should_erase_before_repack() const {
+    return !is_repacking && repack_position > 0 && lost_bytes > 0 && live_bytes <= lost_bytes && is_modifiable();
+  }
   // False if the catalog refuses to write or erase it.
   bool is_modifiable() const { return !is_disabled && !is_disputed && !is_foreign; }
   bool is_appendable() const { return !is_full && is_modifiable() && !is_being_reclaimed(); }

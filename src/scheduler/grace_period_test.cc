@@ -187,6 +187,20 @@ TEST_F(GracePeriodTest, WriteDecisionCarriesItsPreconditions) {
   EXPECT_DOUBLE_EQ(mounts[0].grace_period_s, settings.reclaim_deadline_s / 12);
 }
 
+TEST_F(GracePeriodTest, RequestedRepackOfOnlyLostFilesWaitsForTheErase) {
+  add_drives(4);
+  add_scratch_tapes(10);
+  catalog::TapeInfo& tape = add_tape_with_prefix_delete();
+  tape.is_repack_requested = true;
+  tape.lost_bytes = tape.live_bytes - 1;
+  EXPECT_THAT(decide_mounts().repack_tape_ids, ElementsAre(tape.tape_id));
+  tape.lost_bytes = tape.live_bytes;
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+  advance_time(0.6);
+  EXPECT_THAT(decide_mounts().repack_tape_ids, IsEmpty());
+  EXPECT_THAT(decide_tapes(MountKind::erase), ElementsAre(tape.tape_id));
+}
+
 TEST_F(GracePeriodTest, TapeWithLostFilesIsErasedBeforeItsNextRepack) {
   add_drives(4);
   add_scratch_tapes(10);

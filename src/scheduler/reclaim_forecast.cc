@@ -153,7 +153,7 @@ void propagate_urgencies(std::vector<ReclaimTask>& tasks) {
 }  // namespace
 
 bool needs_repack(const TapeState& tape) {
-  return !tape.is_scratch &&
+  return !tape.is_scratch && !tape.should_erase_before_repack() &&
          (tape.is_repacking || tape.is_repack_requested || (tape.dead_bytes > 0 && tape.repack_position == 0));
 }
 

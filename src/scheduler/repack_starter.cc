@@ -61,7 +61,7 @@ void RepackStarter::start_requested_repacks() {
     std::vector<const TapeState*> tapes;
     std::ranges::copy_if(pool.tapes, std::back_inserter(tapes), [&](const TapeState* tape) {
       return tape->is_repack_requested && !tape->is_repacking && !tape->is_disputed &&
-             !started_ids_.contains(tape->tape_id);
+             !tape->should_erase_before_repack() && !started_ids_.contains(tape->tape_id);
     });
     std::ranges::stable_sort(tapes, {}, &TapeState::live_bytes);
     const int slot_count = std::max(kMinSlotCount, state_.count_usable_drives(pool));
@@ -129,7 +129,7 @@ const TapeState* RepackStarter::find_next_spare(const PoolState& pool, const Poo
   const TapeState* shortest = nullptr;
   for (const TapeState* tape : pool.tapes) {
     const bool has_dead_space = needs_repack(*tape) && tape->is_modifiable() && !tape->is_being_reclaimed();
-    if (!tape->is_appendable() && !has_dead_space) continue;
+    if ((!tape->is_appendable() && !has_dead_space) || tape->should_erase_before_repack()) continue;
     if (tape->has_mount() || !state_.is_mountable(*tape) || !fits_in_any_order(space, *tape)) continue;
     if (shortest == nullptr || tape->live_bytes < shortest->live_bytes) shortest = tape;
   }

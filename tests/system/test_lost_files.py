@@ -43,7 +43,8 @@ def test_file_whose_replicas_are_corrupt_before_it_reaches_tape(cluster):
 
 
 @pytest.mark.settings(tape_copies=1, libraries=1, tape_servers=1, drives=1, reclaim_deadline_s=10)
-def test_deleted_file_after_a_lost_file_is_erased(cluster):
+@pytest.mark.parametrize("is_repack_requested", [False, True])
+def test_deleted_file_after_a_lost_file_is_erased(cluster, is_repack_requested):
     contents = write_evicted_files(cluster, file_count=4)
     first_path, lost_path, deleted_path, live_path = sorted(contents, key=lambda path: get_copies(cluster, path))
     copy = get_copies(cluster, lost_path)[0]
@@ -52,6 +53,8 @@ def test_deleted_file_after_a_lost_file_is_erased(cluster):
     cluster.stage([lost_path])
     cluster.wait_for_locality([lost_path], ["LOST"])
     cluster.run_fta("rm", first_path, deleted_path)
+    if is_repack_requested:
+        cluster.run_fta("tape", "repack", copy.tape)
     wait_until(lambda: count_tapes_containing(cluster, contents[deleted_path]) == 0, description="the erase")
     flip_bit(cluster, copy.tape, copy.position + copy.length // 2)
     assert cluster.recall([lost_path, live_path]) == {path: contents[path] for path in (lost_path, live_path)}

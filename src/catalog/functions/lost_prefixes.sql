@@ -1,8 +1,8 @@
 -- A repack cannot move a lost file, and must not erase it, because a later read can succeed. A write discards all that
 -- follows it, so only the dead bytes after the last lost file can be reclaimed.
 
--- Narrows each repack that has only lost files left to the suffix after them, so that the tape is truncated there. A
--- requested repack is left as it is: it would restart before the erase.
+-- Narrows each repack that has only lost files left to the suffix after them, so that the tape is truncated there. That
+-- also applies if only an earlier tail follows them, because a repacking tape is not erased.
 CREATE FUNCTION keep_lost_prefixes(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   tape tapes;
@@ -10,8 +10,9 @@ DECLARE
 BEGIN
   FOR tape IN SELECT * FROM tapes
               WHERE has_any_key(tape_id, tape_ids) AND is_repacking AND lost_bytes > 0 AND intact_length IS NULL
-                    AND live_bytes - repack_position <= lost_bytes AND NOT (is_repack_requested OR is_disabled)
-                    AND (SELECT position + length FROM get_last_segment(tapes.tape_id)) < end_position
+                    AND live_bytes - repack_position <= lost_bytes AND NOT is_disabled
+                    AND (tail_since_s IS NOT NULL
+                         OR (SELECT position + length FROM get_last_segment(tapes.tape_id)) < end_position)
               FOR UPDATE SKIP LOCKED LOOP
     prefix_length := (SELECT position + length FROM get_last_segment(tape.tape_id)
                       WHERE position >= tape.repack_position AND have_all_copies_failed(file_id));

@@ -166,7 +166,7 @@ BEGIN
                    end_position = new_end_position, last_file_id = last_segment.file_id, intact_length = NULL,
                    has_salvageable_data = false,
                    -- The next repack is due at once, and would only move the new files again.
-                   is_full = is_retired OR (lost_bytes > 0 AND prefix_delete_at_s IS NOT NULL),
+                   is_full = is_retired OR (lost_bytes > 0 AND (prefix_delete_at_s IS NOT NULL OR is_repack_requested)),
                    tail_since_s = coalesce(tail_since_s, get_time())
   WHERE has_key(tape_id, tape.tape_id);
   IF tape.is_repacking THEN  -- The dead bytes and their age stay until the tail is erased.
@@ -189,7 +189,7 @@ BEGIN
                      SELECT least(dead_bytes, count_gap_bytes(id, repack_position)), prefix_delete_at_s,
                             first_dead_position
                      WHERE first_dead_position < repack_position
-                     UNION ALL SELECT 0, NULL, NULL WHERE first_dead_position >= repack_position),
+                     UNION ALL SELECT 0, NULL, NULL WHERE first_dead_position < repack_position IS NOT TRUE),
                    oldest_delete_uptime_s = prefix_delete_uptime_s,
                    last_purge_uptime_s = CASE WHEN first_dead_position < repack_position THEN last_purge_uptime_s END,
                    repack_position = 0, prefix_delete_at_s = NULL, tail_since_s = NULL
