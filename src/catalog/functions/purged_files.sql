@@ -29,7 +29,7 @@ BEGIN
   ORDER BY batch_number DESC LIMIT 1 ON CONFLICT DO NOTHING;
   RETURN NULL;
 END $$;
--- The tail of a truncation is erased or overwritten, or a truncation or reclaim clears the intact_length of a short tape.
+-- The tail of a truncation is erased or overwritten, or a truncation or reclaim clears intact_length.
 CREATE TRIGGER on_erased_suffix AFTER UPDATE OF end_position, tail_since_s ON tapes FOR EACH ROW
   WHEN ((OLD.tail_since_s IS NOT NULL AND OLD.end_position = ANY (OLD.truncated_lengths)
          AND (NEW.tail_since_s IS NULL OR NEW.end_position > OLD.end_position))
