@@ -1,6 +1,7 @@
 #include "cli/request_markers.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "cli/local_files.h"
 #include "cli/session.h"
@@ -16,11 +17,24 @@ fs::path get_marker_path(const fs::path& directory, const std::string& request_i
   return directory / (std::string(kMarkerPrefix) + request_id);
 }
 
+// The inode number distinguishes a marker from its copies, which no command has locked.
+Result<std::string> format_marker(const File& marker, const std::string& request_id) {
+  struct stat status {};
+  if (::fstat(marker.get_descriptor(), &status) != 0) return make_system_error("fstat", marker.get_path());
+  return fmt::format("{} {}", request_id, status.st_ino);
+}
+
+bool is_original_marker(const File& marker, const std::string& request_id) {
+  const Result<std::string> expected = format_marker(marker, request_id);
+  return expected && marker.get_size() == std::ssize(*expected) && read_file(marker.get_path()) == *expected;
+}
+
 }  // namespace
 
 Result<File> create_request_marker(const fs::path& directory, const std::string& request_id) {
   File marker = FTA_TRY(open_partial_file(get_marker_path(directory, request_id), directory));
-  FTA_TRY(mark_as_local(marker.write_at(0, request_id)));
+  const std::string content = FTA_TRY(mark_as_local(format_marker(marker, request_id)));
+  FTA_TRY(mark_as_local(marker.write_at(0, content)));
   return marker;
 }
 
@@ -36,9 +50,9 @@ Status end_abandoned_requests(client::Client& client, const fs::path& directory)
     const std::string name = entry->path().filename();
     if (!name.starts_with(kMarkerPrefix)) continue;
     const std::string request_id = name.substr(kMarkerPrefix.size());
-    if (entry->file_size(error) != request_id.size() || read_file(entry->path()) != request_id) continue;
+    if (!entry->is_regular_file(error)) continue;
     const Result<File> marker = File::open(entry->path(), O_RDWR | O_NOFOLLOW);
-    if (!marker || marker->try_lock() != true) continue;
+    if (!marker || !is_original_marker(*marker, request_id) || marker->try_lock() != true) continue;
     Status status = end_marked_request(client, directory, request_id);
     if (!status && status.error().is_retryable()) return status;
   }

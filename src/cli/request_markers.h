@@ -1,6 +1,6 @@
 // The stage requests of `fta get` last only as long as the command. Each has a locked file in the destination, so that
 // the next command can end the requests of one that was killed, whose pins would hold up its own recalls. A marker gets
-// its content, the request id, once it is locked, and other commands ignore it until then.
+// its content once it is locked, and other commands ignore it until then. They also ignore copies of it.
 #pragma once
 
 #include "client/client.h"

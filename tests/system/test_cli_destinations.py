@@ -1,6 +1,7 @@
 """`fta get` is correct in a destination with symbolic links, read-only directories and other commands' markers."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -70,6 +71,21 @@ def test_get_keeps_an_archived_copy_of_a_marker(shared_cluster, directory, tmp_p
     for _ in range(2):
         shared_cluster.run_fta("get", "-r", directory, tmp_path)
         assert len(list(tmp_path.glob(".fta-stage-request-*"))) == 1
+
+
+def test_copy_of_a_marker_does_not_end_a_running_request(shared_cluster, directory, tmp_path):
+    def download_into_copy(_):
+        shutil.copytree(tmp_path / "first", tmp_path / "copy")
+        marker_counts.append(len(list(tmp_path.glob("copy/.fta-stage-request-*"))))
+        shared_cluster.run_fta("get", other_path, tmp_path / "copy")
+
+    path, other_path = write_files(shared_cluster, directory, "file", "other")
+    shared_cluster.evict([path])
+    marker_counts = []
+    with run_relay(shared_cluster, call_once_at("GET", "", download_into_copy)) as run_relayed:
+        result = run_relayed("get", path, tmp_path / "first/file")
+    assert marker_counts == [1] and result.returncode == 0, result.stderr
+    assert (tmp_path / "first/file").read_bytes() == b"content"
 
 
 def interrupt_download(cluster, path, local_path):
