@@ -1,5 +1,6 @@
 #include "launcher/halt.h"
 
+#include "auth/stored_revocation_version.h"
 #include "backup/backup_directory.h"
 #include "buffer/replica_store.h"
 #include "catalog_member/postgresql.h"
@@ -51,14 +52,16 @@ class Acceptance {
       }
     }
     if (!quarantine_.is_dry_run) {
+      // Tokens can hold the version of a lost revocation, and a new one must exceed it whatever the clock.
+      const int64_t seen_revocation_version = auth::read_revocation_version(host_.get_directory()).value_or(0);
       // Tape ids skip as many as the incarnations, which show the margins of the acceptances among the lost commits.
       const std::string sql = fmt::format(R"sql(
         SELECT setval('incarnations_incarnation_seq', incarnation + skipped_count),
                setval('tapes_tape_id_seq', nextval('tapes_tape_id_seq') + skipped_count)
         FROM nextval('incarnations_incarnation_seq') incarnation,
-             LATERAL (SELECT greatest({} - incarnation, 0) + {} skipped_count) margin;
-        UPDATE cluster SET cluster_id = cluster_id)sql",
-                                          seen_incarnation, kIdMargin);
+             LATERAL (SELECT greatest({0} - incarnation, 0) + {1} skipped_count) margin;
+        UPDATE cluster SET revocations_version = greatest(revocations_version, {2}) + {1})sql",
+                                          seen_incarnation, kIdMargin, seen_revocation_version);
       FTA_TRY(run_query(connection_, sql));
     }
     const ClusterConfig& config = host_.get_config();

@@ -27,6 +27,7 @@ class Host {
   // Waits until no other command changes the cluster in `directory`. The lock lasts until the file closes.
   static Result<File> lock(const std::filesystem::path& directory);
 
+  const std::filesystem::path& get_directory() const { return directory_; }
   const ClusterConfig& get_config() const { return config_; }
   ClusterStatus& get_status() { return status_; }
   Result<NodeStatus*> find_node(const std::string& name);

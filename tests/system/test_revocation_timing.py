@@ -20,6 +20,7 @@ import test_credential_sources
 from harness import BIN_DIRECTORY, check_problem, wait_until
 from test_credential_sources import ISSUER, create_outside_token
 from test_credentials import get_statuses, wait_for_status
+from test_older_catalog import accept_backup, end_backup
 
 sys.path.append(str(pathlib.Path(__file__).parents[1] / "checker"))
 import fake_clocks  # noqa: E402
@@ -158,6 +159,25 @@ def test_token_from_a_stopped_cluster_is_newer_than_its_revocations(cluster, mak
     assert get_statuses(cluster, token) == {200}
     cluster.run_fta("token", "revoke", "--subject", "alice")
     wait_for_status(cluster, token, 401)
+
+
+@pytest.mark.settings(backup_nodes=1, backup_is_synchronous=False)
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_revocation_covers_a_version_from_a_faster_catalog_clock(cluster, is_restored):
+    end_backup(cluster)
+    # What a revocation leaves if the catalog's clock is a month ahead.
+    cluster.query_catalog("UPDATE cluster SET revocations_version = get_time() + 30 * 86400")
+    cluster.run_fta("token", "revoke", "--subject", "alice")
+    token = cluster.create_token("alice", "storage.read:/")
+    wait_until((cluster.directory / "revocations/buffer-0").exists)
+    if is_restored:
+        accept_backup(cluster)
+    control_token = cluster.create_token("bob", "storage.read:/")
+    assert get_statuses(cluster, token) == {200}
+    for subject in ("alice", "bob"):
+        cluster.run_fta("token", "revoke", "--subject", subject)
+    wait_for_status(cluster, control_token, 401)
+    assert get_statuses(cluster, token) == {401}
 
 
 def test_first_admin_token_of_a_machine_is_newer_than_the_revocations(cluster):
