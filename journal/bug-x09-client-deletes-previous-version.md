@@ -19,4 +19,10 @@ expected failure.
 
 **A second test**, run by a model, lost the previous version in a catalog outage, because the DELETE overtook the delayed record
 of the failure. The record from the upload's start now lasts until that one commits. An upload that begins during the outage
-has no such record, and remains exposed.
+has no such record, and failed before its handler, in the check for revocations. The gateway now queues the record of that
+failure too, and refuses the DELETE itself until the record commits. Test:
+`test_rclone_cleanup_after_an_upload_during_a_catalog_outage_keeps_the_file`.
+
+**Still open.** gfal2, and an upload of rclone whose failure is unknown to both the catalog and the gateway that gets the DELETE:
+it reached no gateway, or one that cannot reach the catalog and then restarts or is bypassed. That DELETE equals a deliberate one.
+The expected failure is `test_rclone_cleanup_after_a_lost_upload_keeps_the_file`.

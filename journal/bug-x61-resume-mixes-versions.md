@@ -24,3 +24,8 @@ for every GET; that was not tried. Independent ranges need `If-Range` or a check
 
 **A first version** also refused a range that ended beyond the cut response. The history checker's ordinary range reads met that
 on seeds 1104 and 4002. A range now counts as the rest only if it is open or has that response's end.
+
+**A regression**, found by a review that a model ran: the record was renewed between two blocks, so a catalog outage longer than
+`catalog_wait_s` cut those clients' running downloads, and rclone's uploads. Renewals now run in the background. A transfer waits
+only for one that is 30 minutes late, so that a read's record cannot expire while its gateway is cut off from the catalog. Test:
+`test_recorded_transfer_outlasts_a_catalog_outage` in `tests/system/test_long_operations.py`.

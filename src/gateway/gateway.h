@@ -7,6 +7,7 @@
 
 #include "buffer/buffer_node.h"
 #include "gateway/cleanup_queue.h"
+#include "gateway/failed_uploads.h"
 #include "gateway/quota_cache.h"
 #include "gateway/stage_status_cache.h"
 #include "node/context.h"
@@ -29,6 +30,7 @@ struct Gateway {
   buffer::BufferNode& buffer;
   GatewayMetrics metrics;
   http::Client external_client;  // For third-party copy. It has no token of this cluster.
+  FailedUploads failed_uploads;
   CleanupQueue cleanups;
   StageStatusCache stage_statuses;
   QuotaCache quotas;

@@ -238,6 +238,10 @@ Status check_gateway_speed(const Call& call) {
   return make_error(ErrorCode::unavailable, "gateway {} is slow, and the request has Prefer: fast-gateway", node->name);
 }
 
+bool needs_failure_record(const Call& call) {
+  return call.deletes_after_failed_upload() && call.principal.has_permission(auth::Permission::modify, call.path);
+}
+
 Result<catalog::UploadOutcome> receive_file(const Call& call, std::optional<TransferRecord>& record) {
   FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
   FTA_TRY(check_new_path(call.path));
@@ -305,15 +309,22 @@ int get_upload_status(const Error& error) {
   return error.is_retryable() || status >= 500 ? 504 : status;
 }
 
+void queue_failure_record(const Call& call) {
+  if (!needs_failure_record(call)) return;
+  Gateway& gateway = call.gateway;
+  gateway.failed_uploads.queue_record(gateway.get_catalog(), gateway.cleanups, {call.principal.subject, call.path});
+}
+
 Status handle_put(const Call& call) {
   std::optional<TransferRecord> record;
-  if (call.deletes_after_failed_upload() && call.principal.has_permission(auth::Permission::modify, call.path)) {
+  if (needs_failure_record(call))
     record.emplace(call.gateway, catalog::OpenTransfer{{call.principal.subject, call.path}});
-  }
   const auto outcome = receive_file(call, record);
   if (!outcome && record) {
     record->skip_close();
-    call.gateway.record_or_retry(catalog::RecordFailedReplacement{call.principal.subject, call.path});
+    if (!call.gateway.get_catalog().call(catalog::RecordFailedReplacement{call.principal.subject, call.path})) {
+      queue_failure_record(call);
+    }
   }
   record.reset();  // Before the response, after which the client can mean to delete the file.
   if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));

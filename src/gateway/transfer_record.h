@@ -31,23 +31,29 @@ class TransferRecord {
       : gateway_(gateway), transfer_(std::move(transfer)), timer_(gateway.get_settings()) {}
   TransferRecord(const TransferRecord&) = delete;
   TransferRecord& operator=(const TransferRecord&) = delete;
-  ~TransferRecord() {
-    if (is_open_) gateway_.record_or_retry(catalog::CloseTransfer{transfer_});
-  }
+  ~TransferRecord();
 
-  // Call it before each part of the transfer.
-  Status open_or_renew() {
-    if (!std::exchange(is_open_, true) || timer_.restart_if_due()) FTA_TRY(gateway_.get_catalog().call(transfer_));
-    return {};
-  }
+  // Call it before each part of the transfer. Renewals run in the background, so that the transfer continues during a
+  // catalog outage.
+  Status open_or_renew();
 
   // For a failed transfer: closing the record could overtake the delayed record of the failure.
-  void skip_close() { is_open_ = false; }
+  void skip_close();
 
  private:
+  struct Renewal {
+    const double started_at_s = get_monotonic_s();
+    std::mutex attempt_mutex;
+    std::atomic<bool> is_pending = true;
+  };
+
+  // Waits for a running attempt, which would otherwise reopen a closed record.
+  void cancel_renewal();
+
   Gateway& gateway_;
   catalog::OpenTransfer transfer_;
   RenewalTimer timer_;
+  std::shared_ptr<Renewal> renewal_;  // The latest one, if any.
   bool is_open_ = false;
 };
 

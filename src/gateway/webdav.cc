@@ -2,7 +2,6 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
-#include "catalog/replacement_operations.h"
 #include "common/fault_point.h"
 #include "gateway/multistatus.h"
 #include "gateway/paths.h"
@@ -28,7 +27,7 @@ Status append_children(const Call& call, StreamedResponse& response) {
 Status handle_delete(const Call& call) {
   FTA_TRY(call.principal.require_permission(auth::Permission::modify, call.path));
   if (call.deletes_after_failed_upload()) {
-    FTA_TRY(call.gateway.get_catalog().call(catalog::CheckCleanupDelete{call.principal.subject, call.path}));
+    FTA_TRY(call.gateway.failed_uploads.check_delete(call.gateway.get_catalog(), {call.principal.subject, call.path}));
   }
   const catalog::DeleteEntry operation{FTA_TRY(call.get_identity()), call.path,
                                        boost::iequals(call.get_header("Depth"), "infinity")};

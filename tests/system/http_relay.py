@@ -14,9 +14,9 @@ def ignore_request(request):
 
 
 @contextlib.contextmanager
-def run_relay(cluster, after_head=ignore_request, after_body=ignore_request, after_response=ignore_request):
-    """Yields a function like run_fta, without `check`, that uses the relay. Each hook gets the request, which has
-    `command`, `path` and, once it is read, `body`. A hook drops the connection by raising ConnectionError."""
+def serve_relay(cluster, after_head=ignore_request, after_body=ignore_request, after_response=ignore_request):
+    """Yields the relay's URL. Each hook gets the request, which has `command`, `path` and, once it is read, `body`. A
+    hook drops the connection by raising ConnectionError."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -45,15 +45,22 @@ def run_relay(cluster, after_head=ignore_request, after_body=ignore_request, aft
             with contextlib.suppress(ConnectionError):
                 super().handle()
 
-        do_GET = do_PUT = do_POST = do_DELETE = forward_request
+        do_GET = do_PUT = do_POST = do_DELETE = do_MKCOL = do_PROPFIND = forward_request
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever).start()
-        environment = {"FTA_ENDPOINT": f"http://127.0.0.1:{server.server_port}", "BEARER_TOKEN": cluster.admin_token}
         try:
-            yield lambda *arguments: run_fta(*arguments, env=os.environ | environment, check=False)
+            yield f"http://127.0.0.1:{server.server_port}"
         finally:
             server.shutdown()
+
+
+@contextlib.contextmanager
+def run_relay(cluster, *hooks, **named_hooks):
+    """Yields a function like run_fta, without `check`, that uses the relay of serve_relay."""
+    with serve_relay(cluster, *hooks, **named_hooks) as url:
+        environment = {"FTA_ENDPOINT": url, "BEARER_TOKEN": cluster.admin_token}
+        yield lambda *arguments: run_fta(*arguments, env=os.environ | environment, check=False)
 
 
 def call_once_at(method, path_suffix, action):

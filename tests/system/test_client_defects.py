@@ -1,12 +1,14 @@
 """Behaviour of other clients that can lose or omit files."""
 
 import concurrent.futures
+import time
 
 import pytest
 import requests
 
 import known_bugs
-from harness import run_client, wait_until
+from harness import check_problem, run_client, wait_until
+from http_relay import serve_relay
 
 pytestmark = pytest.mark.settings(catalog_members=1, buffer_capacity_bytes="20MB")
 
@@ -41,6 +43,39 @@ def test_rclone_cleanup_after_a_gateway_crash_keeps_the_file(shared_cluster, dir
     run_client(cluster, "rclone", "deletefile", f":webdav:{directory}")
 
 
+@pytest.mark.settings(catalog_wait_s=3)
+def test_rclone_cleanup_after_an_upload_during_a_catalog_outage_keeps_the_file(cluster):
+    options = {"headers": {"User-Agent": "rclone/v1.60.1"}, "endpoint": 0}
+    wait_until(lambda: cluster.put("/file", b"previous"))
+    cluster.kill("catalog-0")
+    time.sleep(2)  # The gateway's list of revocations expires, so it cannot authenticate the upload.
+    check_problem(cluster.put("/file", b"new", **options), 504)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        restart = pool.submit(cluster.up)
+        status = wait_until(lambda: {cluster.delete("/file", **options).status_code} - {503, 504})
+        restart.result()
+    assert status == {412} and wait_until(lambda: cluster.get("/file")).content == b"previous"
+    wait_until(lambda: cluster.query_catalog("SELECT 1 FROM failed_replacements"))
+    wait_until(lambda: cluster.put("/file", b"next", **options))
+    wait_until(lambda: cluster.delete("/file", **options).status_code in (204, 404))
+
+
+@known_bugs.expect_failure("X9: rclone deletes the previous version after an upload that reached no gateway")
+def test_rclone_cleanup_after_a_lost_upload_keeps_the_file(shared_cluster, directory, tmp_path):
+    def drop_upload(request):
+        if request.command == "PUT":
+            raise ConnectionError
+
+    path = f"{directory}/file"
+    shared_cluster.write_file(path, b"previous")
+    (tmp_path / "file").write_bytes(b"new")
+    with serve_relay(shared_cluster, drop_upload) as url:
+        assert run_client(shared_cluster, "rclone", "copyto", f"--webdav-url={url}", "--retries=1",
+                          "--low-level-retries=1", tmp_path / "file", f":webdav:{path}", check=False).returncode
+    with known_bugs.check_promise():
+        assert shared_cluster.read_file(path) == b"previous"
+
+
 RECURSIVE_COMMANDS = pytest.mark.parametrize("command", [("gfal-copy", "-r"), ("davix-get", "-r", "2")],
                                              ids=["gfal", "davix"])
 
@@ -70,7 +105,7 @@ def test_recursive_download_waits_for_a_recall(offline_cluster, tmp_path, comman
         assert offline_cluster.get("/data/file").status_code == 503  # Other clients do not wait.
         assert not concurrent.futures.wait([download], 3).done
         offline_cluster.run_fta("drive", "up", "--all")
-    assert download.result()[1] == {"file": b"content"}
+    assert download.result() == (0, {"file": b"content"})
 
 
 def check_recursive_download(cluster, command, directory, tmp_path, name):

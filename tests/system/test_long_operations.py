@@ -1,8 +1,11 @@
 """Neither the duration of an upload nor the length of the delete log makes a request fail."""
 
+import concurrent.futures
 import time
 
 import pytest
+
+from harness import wait_until
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 
@@ -31,6 +34,38 @@ def test_upload_that_progresses_outlasts_a_day(cluster):
     cluster.write_file("/file", generate_body())
     assert not cluster.query_catalog("SELECT 1 FROM delete_log")
     assert cluster.read_file("/file") == b"".join(chunks)
+
+
+@pytest.mark.settings(idle_timeout_s=6, catalog_wait_s=3)
+@pytest.mark.parametrize("method", ["GET", "PUT"])
+def test_recorded_transfer_outlasts_a_catalog_outage(cluster, method):
+    """The transfer is paced until the catalog is back, because its end needs the catalog."""
+    chunk, chunk_count, headers = bytes(200_000), 750, {"User-Agent": "rclone/v1.60.1"}
+    count_records = "SELECT count(*) FROM open_transfers"
+
+    def interrupt_catalog():
+        wait_until(lambda: cluster.query_catalog(count_records) == [(1,)] and (
+            method == "GET" or cluster.query_catalog("SELECT 1 FROM uploads")))
+        cluster.kill("catalog-0")
+        time.sleep(12)  # Exceeds the renewal interval plus catalog_wait_s.
+        cluster.up()
+        wait_until(lambda: cluster.query_catalog(count_records)[0][0] > 1, description="the renewal")
+
+    def pace_chunks(chunks):
+        outage = pool.submit(interrupt_catalog)
+        for data in chunks:
+            yield data
+            concurrent.futures.wait([outage], 0.1)
+        outage.result()
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        if method == "PUT":
+            cluster.write_file("/file", pace_chunks([chunk] * chunk_count), headers=headers)
+        else:
+            wait_until(lambda: cluster.put("/file", chunk * chunk_count))
+            response = cluster.get("/file", headers=headers, stream=True)
+            assert sum(map(len, pace_chunks(response.iter_content(len(chunk))))) == len(chunk) * chunk_count
+    wait_until(lambda: cluster.query_catalog(count_records) == [(0,)])
 
 
 def test_delete_log_is_searched_in_bounded_calls(cluster):
