@@ -169,11 +169,12 @@ class BackupNode {
     FTA_TRY(catalog::Membership::check_catalog(config, node_, kCatalogTimeoutS));
     FTA_TRY(check_confirmed_wal(config));
     const bool has_base = !find_newest_base(list_chains(node_.data_directory)).empty();
-    FTA_TRY(session_->record_base_backup(has_base || attempt_.publication_lsn));
+    FTA_TRY(session_->record_base_backup(has_base || attempt_.publication_lsn, /*is_current=*/false));
     FTA_TRY(select_chain());
     FTA_TRY(save_differing_segment(chain_, *session_));
     is_confirming_ = FTA_TRY(try_make_restorable());
     FTA_TRY(is_confirming_ ? session_->create_slot() : session_->drop_slot());
+    if (is_confirming_ && !list_bases(chain_).empty()) FTA_TRY(session_->record_base_backup(true, /*is_current=*/true));
     std::vector<std::string> arguments = {"--synchronous", "--no-loop", "--directory", chain_ / "wal"};
     if (is_confirming_) arguments.insert(arguments.end(), {"--slot", catalog_member::get_slot_name(node_)});
     stream_pid_ = FTA_TRY(start_client("pg_receivewal", arguments));
@@ -264,7 +265,7 @@ class BackupNode {
       const BaseRange range = FTA_TRY(read_base_range(chain_ / kUnpublishedBase));
       const std::vector<SegmentFile> files = list_segment_files(chain_ / "wal");
       if (files.empty() || files.back().segment.index < get_last_segment_index(range.end_lsn)) return {};
-      FTA_TRY(session_->record_base_backup(true));
+      FTA_TRY(session_->record_base_backup(true, /*is_current=*/true));
       attempt_.publication_lsn = FTA_TRY(session_->read_positions()).flushed_lsn;
     }
     if (FTA_TRY(session_->read_positions()).own_lsn < *attempt_.publication_lsn) return {};

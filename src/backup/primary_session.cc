@@ -45,13 +45,14 @@ Result<std::string> PrimarySession::run_query(const std::string& sql, const std:
   return connection_->execute_sql(sql, {parameter.c_str()}, make_abandon_check());
 }
 
-Status PrimarySession::record_base_backup(bool has_base) {
+Status PrimarySession::record_base_backup(bool has_base, bool is_current) {
   FTA_TRY(connect());
   // The superuser must not run the catalog's functions, which their owner can replace.
   const auto client =
       FTA_TRY(catalog::Connection::open(catalog::make_client_parameters(config_, primary_.node), make_abandon_check()));
-  FTA_TRY(client->execute_sql("SELECT fta.record_base_backup($1, $2)",
-                              {backup_node_.name.c_str(), has_base ? "t" : "f"}, make_abandon_check()));
+  FTA_TRY(client->execute_sql("SELECT fta.record_base_backup($1, $2, $3)",
+                              {backup_node_.name.c_str(), has_base ? "t" : "f", is_current ? "t" : "f"},
+                              make_abandon_check()));
   FTA_TRY(read_positions());  // The server has not restarted, so the commit was its own.
   return {};
 }

@@ -28,7 +28,7 @@ class PrimarySession {
 
   // Tells the catalog whether answers must wait for a backup node on this one's account. It is a quorum commit, so its
   // success also proves that every later term has all WAL that this primary wrote before the call.
-  Status record_base_backup(bool has_base);
+  Status record_base_backup(bool has_base, bool is_current);
 
   Result<TimelineHistory> read_history();
   Result<std::string> read_segment_head(const Segment& segment);

@@ -147,3 +147,27 @@ def test_backup_nodes_follow_a_member_to_its_new_address(inventory):
     inventory.start_host(2, "--wait")
     inventory.hosts[2].run_fta("cluster", "switchover", "host2-catalog")
     inventory.hosts[0].write_file("/file", b"content")
+
+
+def test_base_backup_from_before_a_node_was_dropped_does_not_replace_the_current_one(inventory):
+    def move_backup_node(index):
+        inventory.entries = {0: FULL_HOST, 1: FULL_HOST, 2: FULL_HOST, index: BACKUP_HOST}
+        inventory.write_file()
+        inventory.start_host(0)
+
+    def list_counted_nodes():
+        return [name for name, in host.query_catalog("SELECT name FROM fta.counted_backup_nodes ORDER BY name")]
+
+    inventory.entries[3] = BACKUP_HOST
+    inventory.start_hosts()
+    host = inventory.hosts[0]
+    move_backup_node(4)
+    inventory.start_host(4, "--wait")
+    wait_until(lambda: list_counted_nodes() == ["host4-backup"])
+    inventory.hosts[3].down()
+    move_backup_node(3)
+    assert list_counted_nodes() == ["host3-backup", "host4-backup"]
+    host.write_file("/file", b"content")
+    inventory.start_host(3, "--wait")
+    wait_until(lambda: list_counted_nodes() == ["host3-backup"])
+    host.write_file("/second", b"content")

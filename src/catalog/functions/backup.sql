@@ -14,11 +14,16 @@ DECLARE
   new_version bigint := coalesce((request->>'inventory_version')::bigint, 0);
   new_names text[] := to_text_array(request->'node_names');
 BEGIN
+  -- The row of base_backups outlives a node's entry in the list. It shows a current backup only for a node that has
+  -- confirmed the commits so far: a former one if there are any, and else a listed one.
   UPDATE backup_inventory
   SET inventory_version = new_version, node_names = new_names, former_node_names = ARRAY(
         SELECT node_name FROM base_backups
-        WHERE node_name = ANY (node_names || former_node_names) AND new_names <> '{}'
-              AND NOT EXISTS (SELECT FROM base_backups WHERE node_name = ANY (new_names)))
+        WHERE node_name = ANY (node_names || former_node_names) AND node_name <> ALL (new_names) AND new_names <> '{}'
+              AND NOT EXISTS (
+                SELECT FROM base_backups
+                WHERE node_name = ANY (new_names) AND node_name NOT IN (SELECT name FROM nodes WHERE is_removed)
+                      AND node_name = ANY (coalesce(nullif(former_node_names, '{}'), node_names))))
   WHERE inventory_version < new_version;
   IF NOT EXISTS (SELECT FROM backup_inventory) THEN  -- R10: a lost row proves nothing.
     RETURN to_jsonb(new_names || ARRAY(SELECT node_name FROM base_backups));
@@ -27,12 +32,13 @@ BEGIN
 END $$;
 
 -- Called by a backup node, outside execute_batch. The WAL record makes it a quorum commit even if no row changes.
-CREATE FUNCTION record_base_backup(backup_name text, has_base boolean) RETURNS void LANGUAGE plpgsql
-SET search_path = fta, public AS $$
+-- With is_current, the node has a base backup in the chain that receives the WAL, so it needs no other node's.
+CREATE FUNCTION record_base_backup(backup_name text, has_base boolean, is_current boolean DEFAULT false) RETURNS void
+LANGUAGE plpgsql SET search_path = fta, public AS $$
 BEGIN
   IF has_base THEN
     INSERT INTO base_backups VALUES (backup_name) ON CONFLICT DO NOTHING;
-    UPDATE backup_inventory SET former_node_names = '{}' WHERE backup_name = ANY (node_names);
+    UPDATE backup_inventory SET former_node_names = '{}' WHERE is_current AND backup_name = ANY (node_names);
   ELSE
     DELETE FROM base_backups WHERE node_name = backup_name;
   END IF;
