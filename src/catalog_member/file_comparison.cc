@@ -9,10 +9,11 @@ namespace {
 constexpr int64_t kRangeBlockCount = 1024;
 
 // A page of the map has two bits for each of 32,672 blocks, after a header of 24 bytes. Clearing a bit changes only the
-// LSN of the table's page, and setting it changes that of the map's.
+// LSN of the table's page, and setting it changes that of the map's. A page of zeros has no LSN: the table can have
+// been truncated and extended after redo_lsn, which changes its file at once, and that of the map only later.
 constexpr const char* kVisibilityFileSql = R"(
   SELECT coalesce(min(block) FILTER (
-           WHERE CASE WHEN NOT is_all_visible AND lsn <= {redo_lsn} THEN (
+           WHERE CASE WHEN NOT is_all_visible AND lsn BETWEEN 1 AND {redo_lsn} THEN (
              SELECT get_byte(map, 24 + (block % 32672)::int / 4) >> (block % 4 * 2)::int & 1 = 1
                     AND ({pageinspect}.page_header(map)).lsn - '0/0' <= {redo_lsn}
              FROM maps WHERE number = block / 32672 AND length(map) = 8192) END), -1)
