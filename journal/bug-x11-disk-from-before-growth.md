@@ -20,5 +20,10 @@ the mutation `ignore_grown_inventory`.
 `election.json`. Rule 13 uses that list, so an old disk no longer needs a current inventory. It costs one sync for each change of the list.
 The test is `test_machine_from_before_the_growth_does_not_lead_while_the_others_are_down`.
 
+**Review.** An independent test of that fix, run by a model, found that the recorded list counted only if it was longer than the inventory's. With an old
+inventory of as many members, whose others had never joined but were running, the old disk led alone. The recorded list now wins a tie; the test is
+`test_disk_from_before_the_growth_does_not_lead_with_the_unused_members_of_an_old_inventory`. A member that cannot read the file does not start, as with any other
+file of the secrets, because ignoring it would bring this bug back.
+
 **Impossible.** If the secrets directory is as old, and no other member runs, every input of the member equals that of a single member that has never
 grown, which must lead. Any node that has seen a later commit halts that catalog (R7). The test's case `old_secrets` is an expected failure.

@@ -18,7 +18,7 @@ class Election {
       "all members are empty, but the cluster has had a catalog; list its members, or run restore-catalog";
 
   // `incarnation` must be positive and far from all earlier ones, because it is incremented for each new copy.
-  // `configured_names` are the members in the inventory, or in the MemberHistory if that has more.
+  // `configured_names` are the members in the inventory, or in the MemberHistory if that has as many.
   Election(std::string name, int64_t incarnation, DurableState saved, double timeout_s,
            std::vector<std::string> configured_names = {});
 

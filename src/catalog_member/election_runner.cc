@@ -49,7 +49,9 @@ ElectionRunner::ElectionRunner(Members& members, const NodeConfig& node, const M
       election_(node.name, generate_incarnation(), file.state, members.get_settings().catalog_election_timeout_s,
                 configured_names),
       addresses_(file.addresses),
-      configured_names_(configured_names) {}
+      configured_names_(members.get_sorted_names()) {
+  configured_names_.insert(configured_names_.end(), configured_names.begin(), configured_names.end());
+}
 
 Result<std::unique_ptr<ElectionRunner>> ElectionRunner::start(Members& members, const NodeConfig& node,
                                                               const MemberDirectory& directory,
@@ -72,7 +74,9 @@ Result<std::unique_ptr<ElectionRunner>> ElectionRunner::start(Members& members, 
   // Rule 13: the inventory can be as old as the disk. A restored or new member has no list that could be old.
   std::vector<std::string> configured_names = configured.names;
   const AddressBook recorded_members = FTA_TRY(history.read_members());
-  if (file.state.members.term > 0 && recorded_members.size() > configured_names.size()) {
+  const size_t saved_count = file.state.members.names.size();
+  if (file.state.members.term > 0 && saved_count < 3 && recorded_members.size() > saved_count &&
+      recorded_members.size() >= configured_names.size()) {
     configured_names.clear();
     for (const auto& [name, address] : recorded_members) configured_names.push_back(name);
     file.addresses.insert(recorded_members.begin(), recorded_members.end());

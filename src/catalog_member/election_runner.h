@@ -90,7 +90,7 @@ class ElectionRunner {
   std::condition_variable_any changed_;
   Election election_;
   AddressBook addresses_;
-  const std::vector<std::string> configured_names_;
+  std::vector<std::string> configured_names_;  // Those of the inventory and of rule 13.
   std::set<std::string> recipient_names_;
   AddressBook active_addresses_;  // Of the listed and the live members.
   ElectionStatus announced_status_;

@@ -136,6 +136,26 @@ def test_machine_from_before_the_growth_does_not_lead_while_the_others_are_down(
     assert site.hosts[2].acknowledged_ids <= site.hosts[2].read_ids()
 
 
+def test_disk_from_before_the_growth_does_not_lead_with_the_unused_members_of_an_old_inventory(make_cluster):
+    """That inventory has as many members as the catalog."""
+    site = Site(make_cluster, 174, [0])
+    first = site.hosts[0]
+    first.copy_disk("host0-catalog")
+    site.write_inventory([0, 3, 4])
+    site.start_member(3)
+    site.start_member(4, "--update-members", "--wait")
+    for index in (4, 3, 0):
+        site.hosts[index].kill(f"host{index}-catalog")
+    first.replace_disk("host0-catalog", "old")
+    site.write_inventory([0, 1, 2])
+    for index in (1, 2, 0):
+        site.start_member(index)
+    wait_until(lambda: "the members are host0-catalog\n" in site.hosts[1].read_log("host1-catalog"),
+               description="a message from host0")
+    time.sleep(ELECTION_S)
+    assert get_settled_detail(site, 0) != "primary"
+
+
 @parametrize_secrets("X11: with secrets from before the first start, only new members create a second catalog")
 def test_inventory_that_names_no_current_member_is_refused_while_every_node_is_stopped(make_cluster, has_old_secrets):
     site = Site(make_cluster, 71 + 100 * has_old_secrets, [0])
@@ -184,8 +204,9 @@ def test_update_times_out_with_the_name_of_a_new_member_that_is_down(make_cluste
     assert result.returncode != 0 and "host1-catalog does not answer" in result.stderr
 
 
-def test_update_adds_a_former_member_whose_saved_list_has_no_current_member(make_cluster):
-    site = Site(make_cluster, 66, [0])
+@pytest.mark.parametrize("has_old_history", [False, True], ids=["current_history", "old_history"])
+def test_update_adds_a_former_member_whose_saved_list_has_no_current_member(make_cluster, has_old_history):
+    site = Site(make_cluster, 66 + 100 * has_old_history, [0])
     site.write_inventory([0, 1, 2])
     for index in (1, 2):
         site.start_member(index)
@@ -198,6 +219,11 @@ def test_update_adds_a_former_member_whose_saved_list_has_no_current_member(make
     site.hosts[0].kill("host0-catalog")
     site.hosts[0].start("host0-catalog")  # A new term makes its list the newer one.
     wait_until(lambda: site.get_detail(0) == "primary")
+    if has_old_history:  # It was last recorded during the replacement of host2, so it is longer than the inventory.
+        site.reset_member_history()  # The running members keep their own file open.
+        names = [*saved["state"]["members"]["names"], "replaced-3"]
+        addresses = dict.fromkeys(names, saved["addresses"]["host2-catalog"])
+        (site.directory / "secrets/catalog-members.jsonl").write_text(json.dumps(addresses))
     site.start_member(2, "--update-members", "--wait")
 
 
