@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from catalog_harness import OBSERVATION_S, start_catalog, stop_wal_sender
+from catalog_harness import start_catalog, stop_wal_sender
 from harness import wait_until
 
 CLONE_NEWNET = 0x40000000
@@ -78,6 +78,6 @@ def test_member_with_the_most_wal_that_only_connects_outwards_does_not_stop_comm
     stop_wal_sender(catalog, "catalog-1")
     catalog.get_member("catalog-0").query("INSERT INTO public.probe VALUES (-1)")
     wait_until(lambda: "copying the WAL files" in catalog.read_log("catalog-1"), description="the election")
-    wait_until(lambda: any(node["is_leader"] for node in catalog.get_nodes("catalog", True)), OBSERVATION_S)
+    catalog.wait_for_leader("catalog", excluded_name="catalog-0")
     catalog.check_rows()
     assert -1 in catalog.read_ids()

@@ -1,11 +1,13 @@
 """A member's disk loses confirmed WAL while its supervisor runs."""
 
+import contextlib
 import os
 import shutil
 import signal
 import threading
 import time
 
+import psycopg2
 import pytest
 
 from catalog_harness import signal_processes, stop_wal_sender
@@ -84,6 +86,11 @@ def test_standby_whose_server_crashes_and_loses_its_last_wal_does_not_elect_with
     check_election_waits_for_holder(catalog, damaged, start_count, primary)
 
 
+def has_waiting_insert(member):
+    with contextlib.suppress(psycopg2.OperationalError):  # A primary without confirmations resigns.
+        return member.query("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ^@ 'INSERT'")
+
+
 def test_standby_confirms_no_commit_between_its_last_position_and_its_kill(catalog):
     """The disk then loses that commit, which neither the supervisor's query nor the files would show."""
     primary, damaged, stale = catalog.get_roles()
@@ -98,6 +105,7 @@ def test_standby_confirms_no_commit_between_its_last_position_and_its_kill(catal
         (segment_name, offset), = member.query("SELECT * FROM pg_walfile_name_offset(pg_current_wal_flush_lsn())")
         writer = threading.Thread(target=catalog.try_insert, args=[primary])
         writer.start()
+        wait_until(lambda: not writer.is_alive() or has_waiting_insert(member), description="the insert's commit")
         writer.join(ELECTION_S)
         catalog.kill(primary)
         writer.join()
