@@ -16,5 +16,9 @@ process restarts if `ftad.json` lists other members by then.
 
 **Tests.** `tests/system/test_replaced_members.py`.
 
-**Still open.** A process that starts, also after its disk has gone and returned, needs one running member among those of
-its machine's last `up`.
+**After a restart.** A process still began with the members of its machine's last `up`, and never joined if all of those were gone. Each catalog client of a
+node now saves the primary's list in `.catalog-addresses/` of the cluster directory when it has a new address, and begins with the lists of all nodes of the
+machine. `up` removes them when the inventory's members change, since they could lead to a catalog that a restore has replaced. It costs one small file for each node and
+change of the members. The test is `test_nodes_restart_after_every_member_of_their_inventory_is_gone`.
+
+A machine that ran no node while every member that it knew was replaced has no way to learn an address, and needs the current inventory.

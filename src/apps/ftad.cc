@@ -7,6 +7,7 @@
 
 #include "admin/admin_api.h"
 #include "buffer/buffer_node.h"
+#include "catalog/address_cache.h"
 #include "common/fault_point.h"
 #include "common/process.h"
 #include "common/standard_streams.h"
@@ -71,6 +72,7 @@ Status run_node(const std::string& config_file, const std::string& node_name) {
     return make_error(ErrorCode::invalid_argument, "{} has no buffer, tape or scheduler node named '{}'", config_file,
                       node_name);
   }
+  catalog::enable_address_cache(config_file);
   set_fault_directory(std::filesystem::path(node_config->data_directory) / "faults");
   const auto tls_files = FTA_TRY(node::TlsFileWatcher::start(config_file, *node_config, config.settings));
   const std::jthread disk_monitor = FTA_TRY(disk::attach_disk(config_file, config, *node_config));

@@ -10,6 +10,7 @@
 #include "backup/confirmation.h"
 #include "backup/primary_session.h"
 #include "backup/segment_copies.h"
+#include "catalog/address_cache.h"
 #include "catalog/backup_operations.h"
 #include "catalog/membership.h"
 #include "common/clock.h"
@@ -308,6 +309,7 @@ Status run_backup_node(const fs::path& config_path, const std::string& name) {
   if (node == config.nodes.end() || node->role != Role::backup) {
     return make_error(ErrorCode::not_found, "no backup node is named {}", name);
   }
+  catalog::enable_address_cache(config_path);
   FTA_TRY(kill_processes({get_own_tag()}));  // Those from before a restart by the disk's monitor.
   const auto tls_files = FTA_TRY(node::TlsFileWatcher::start(config_path, *node, config.settings));
   const std::jthread disk_monitor =

@@ -1,5 +1,6 @@
 #include "backup/primary_watcher.h"
 
+#include "catalog/address_cache.h"
 #include "common/clock.h"
 
 namespace fta::backup {
@@ -15,6 +16,11 @@ std::string make_member_key(const NodeConfig& node) { return format_address(node
 PrimaryWatcher::PrimaryWatcher(const catalog_member::Members& members) : members_(members) {
   const std::lock_guard lock(mutex_);
   watch_members(members.get_nodes());
+  for (const catalog::ServerAddress& address : catalog::read_cached_addresses()) {
+    NodeConfig node{.role = Role::catalog, .host = address.host, .port = address.port - kCatalogServerPort};
+    node.name = make_member_key(node);  // The cache has no names.
+    watch_members({node});
+  }
 }
 
 PrimaryWatcher::~PrimaryWatcher() {

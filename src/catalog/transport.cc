@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/address_cache.h"
 #include "common/clock.h"
 #include "common/fault_point.h"
 #include "common/progress.h"
@@ -21,9 +22,12 @@ Transport::Transport(const ClusterConfig& config, CatalogOptions options)
               .settings = config.settings},
       options_(std::move(options)),
       position_(options_.seen_position) {
-  loop_.schedule(0, [this, members = select_nodes(config.nodes, Role::catalog)] {
+  saved_addresses_ = read_cached_addresses();
+  for (const NodeConfig& member : select_nodes(config.nodes, Role::catalog))
+    saved_addresses_.push_back({member.host, member.port + kCatalogServerPort});
+  loop_.schedule(0, [this] {
     const std::lock_guard lock(mutex_);
-    for (const NodeConfig& member : members) add_link({member.host, member.port + kCatalogServerPort});
+    for (const ServerAddress& address : saved_addresses_) add_link(address);
   });
 }
 
@@ -100,7 +104,9 @@ void Transport::handle_status(MemberLink& link) {
   // A standby's list leads to a primary that the configuration lacks.
   for (const ServerAddress& address : link.get_status().members) add_link(address);
   follow_highest_term();
-  if (session_ && &link == primary_) remove_former_members();
+  if (!session_ || &link != primary_) return;
+  remove_former_members();
+  save_new_members();
 }
 
 void Transport::add_link(const ServerAddress& address) {
@@ -116,6 +122,19 @@ void Transport::remove_former_members() {
     if (entry.second.get() == primary_ || std::ranges::count(members, entry.first) > 0) return false;
     entry.second->disconnect();
     return true;
+  });
+}
+
+// Another thread writes the file, so that a slow disk delays no call.
+void Transport::save_new_members() {
+  const std::vector<ServerAddress>& members = primary_->get_status().members;
+  const auto is_saved = [&](const ServerAddress& address) { return std::ranges::count(saved_addresses_, address) > 0; };
+  if (std::ranges::all_of(members, is_saved)) return;
+  saved_addresses_ = members;
+  save_thread_ = std::jthread([previous = std::move(save_thread_), name = options_.node_name, members]() mutable {
+    if (previous.joinable()) previous.join();
+    if (const Status status = save_cached_addresses(name, members); !status)
+      spdlog::warn("the catalog's new members are not saved: {}", status.error().message);
   });
 }
 
@@ -160,6 +179,7 @@ void Transport::finish_opening(const Status& status) {
     ++session_count_;
     for (const std::string& topic : topics_) session_->send(encode_message({MessageKind::subscribe, topic}));
     remove_former_members();
+    save_new_members();
   } else {
     problem_ = status.error().message;
     loop_.schedule(kSessionRetryDelayS, [this, failed_call_id = opening_call_id_] {

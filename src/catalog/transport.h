@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "catalog/catalog.h"
 #include "catalog/member_link.h"
@@ -46,6 +47,7 @@ class Transport final : MemberLink::Listener {
   void open_session();
   void finish_opening(const Status& status);
   void remove_former_members();
+  void save_new_members();
 
   const ClusterConfig config_;
   const CatalogOptions options_;
@@ -54,6 +56,8 @@ class Transport final : MemberLink::Listener {
 
   mutable std::mutex mutex_;
   std::map<ServerAddress, std::shared_ptr<MemberLink>> links_;
+  std::vector<ServerAddress> saved_addresses_;  // In the configuration or the address cache.
+  std::jthread save_thread_;
   MemberLink* primary_ = nullptr;
   std::string term_id_;                   // That primary_ announced.
   int64_t opening_call_id_ = 0;           // Of the OpenSession that was sent to primary_.

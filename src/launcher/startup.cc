@@ -4,6 +4,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "backup/backup_directory.h"
+#include "catalog/address_cache.h"
 #include "catalog/backup_operations.h"
 #include "catalog/catalog.h"
 #include "catalog/member_history.h"
@@ -356,6 +357,9 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
     FTA_TRY(stop_unlisted_backup_nodes(*previous, plan));
     FTA_TRY(previous->kill_orphan_processes());  // Host::create forgets an unlisted node that is down.
   }
+
+  if (previous && catalog::list_member_addresses(previous->get_config()) != catalog::list_member_addresses(plan.config))
+    FTA_TRY(catalog::clear_address_cache(plan.directory));
 
   Host host = FTA_TRY(Host::create(plan.directory, plan.config, plan.node_names));
   Startup startup(host, std::move(secrets), ports ? ports->get_descriptors() : std::vector<int>());

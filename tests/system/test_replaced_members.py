@@ -1,5 +1,7 @@
 """A process that has outlasted every catalog member of its configuration still finds the catalog."""
 
+import shutil
+
 import pytest
 
 from harness import wait_until
@@ -42,3 +44,23 @@ def test_node_joins_after_it_has_waited_for_its_disk_during_the_replacements(inv
         inventory.start_host(1)
         inventory.hosts[2].kill("host2-catalog")
     host.wait_until_healthy("host1-buffer")
+
+
+def test_nodes_restart_after_every_member_of_their_inventory_is_gone(inventory):
+    hosts = inventory.hosts[:2]
+    previous_path = shutil.copy(inventory.path, inventory.path.with_name("previous.toml"))
+    replace_standbys(inventory)
+    inventory.hosts[5].run_fta("cluster", "switchover", "host5-catalog")
+    inventory.hosts[2].kill("host2-catalog")
+    hosts[0].write_file("/before", b"content")
+    for index, host in enumerate(hosts):
+        wait_until(lambda: any(inventory.addresses[6] in path.read_text()
+                               for path in host.directory.glob(".catalog-addresses/*.json")), description="the cache")
+        host.down()
+        inventory.start_host(index, path=previous_path)
+    hosts[0].wait_until_healthy("host0-buffer", "host0-scheduler", "host0-tape")
+    hosts[1].wait_until_healthy("host1-buffer")
+    hosts[0].write_file("/after", b"content")  # It needs both buffer nodes and the backup node.
+
+    inventory.start_host(1)
+    assert not (hosts[1].directory / ".catalog-addresses").exists()
