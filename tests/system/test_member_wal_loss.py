@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import threading
@@ -37,9 +38,15 @@ def count_server_starts(catalog, name):
     return catalog.read_log(name).count(SERVER_OPEN_MESSAGE)
 
 
+def count_replayed_starts(catalog, name):
+    """Also counts a server that never opens, because it had written a page after the WAL that it has lost."""
+    pattern = f"entering standby mode.*?({SERVER_OPEN_MESSAGE}|waiting for WAL)"
+    return len(re.findall(pattern, catalog.read_log(name), re.DOTALL))
+
+
 def check_election_waits_for_holder(catalog, damaged, start_count, holder):
     # The page guard can keep the server from opening on an old disk.
-    wait_until(lambda: count_server_starts(catalog, damaged) > start_count
+    wait_until(lambda: count_replayed_starts(catalog, damaged) > start_count
                or "its WAL ends at" in catalog.read_log(damaged), description="the position of the restarted server")
     time.sleep(ELECTION_S)
     catalog.start(holder)
@@ -54,7 +61,7 @@ def test_resigned_primary_that_has_lost_wal_does_not_elect_with_a_stale_standby(
         catalog.copy_disk(primary)
         catalog.make_primary(primary)
         catalog.wait_until_redundant()
-    start_count = count_server_starts(catalog, primary)
+    start_count = count_replayed_starts(catalog, primary)
     stop_wal_sender(catalog, stale)
     page = commit_on_new_page(catalog, primary)
     commit_on_new_page(catalog, primary)
@@ -73,7 +80,7 @@ def test_resigned_primary_that_has_lost_wal_does_not_elect_with_a_stale_standby(
 def test_standby_whose_server_crashes_and_loses_its_last_wal_does_not_elect_with_a_stale_standby(catalog):
     """Its supervisor has never seen the lost WAL, and the files show no gap."""
     primary, damaged, stale = catalog.get_roles()
-    start_count = count_server_starts(catalog, damaged)
+    start_count = count_replayed_starts(catalog, damaged)
     stop_wal_sender(catalog, stale)
     signal_processes(catalog, [damaged], "run-catalog-member", signal.SIGSTOP)
     page = commit_on_new_page(catalog, primary)
@@ -94,7 +101,7 @@ def has_waiting_insert(member):
 def test_standby_confirms_no_commit_between_its_last_position_and_its_kill(catalog):
     """The disk then loses that commit, which neither the supervisor's query nor the files would show."""
     primary, damaged, stale = catalog.get_roles()
-    start_count = count_server_starts(catalog, damaged)
+    start_count = count_replayed_starts(catalog, damaged)
     with FaultPoint("member.before_server_kill", "pause", [catalog.get_node(damaged)]) as point:
         point.paths[damaged].parent.chmod(0o777)
         signal_processes(catalog, [damaged], "postgres -D", signal.SIGTERM)  # It streams until it is restarted.
