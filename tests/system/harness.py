@@ -216,19 +216,25 @@ class Cluster:
                 return False
         wait_until(lambda: all(map(is_healthy, names)), description=f"/healthz of {names}")
 
-    def connect_to_catalog(self, name=None, user="fta", password=None):
-        """Returns a psycopg2 connection in autocommit mode, to member `name` or else to the primary."""
+    def connect_to_catalog(self, name=None, user="fta", password=None, timeout_s=2):
+        """Returns a psycopg2 connection in autocommit mode, to member `name` or else to the primary. `timeout_s` is
+        for each member, so a paused one delays the search by that long."""
         config = self.config["cluster"]
         members = [node for node in config["nodes"] if node["role"] == "catalog" and name in (None, node["name"])]
         connection = psycopg2.connect(
             host=",".join(node["host"] for node in members), port=",".join(str(node["port"]) for node in members),
-            user=user, dbname="fta", password=password or config["catalog_password"], connect_timeout=2,
+            user=user, dbname="fta", password=password or config["catalog_password"], connect_timeout=timeout_s,
             target_session_attrs="any" if name else "primary")
         connection.autocommit = True
         return connection
 
     def query_catalog(self, sql, *parameters, name=None):
-        connection = self.connect_to_catalog(name)
+        try:
+            connection = self.connect_to_catalog(name)
+        except psycopg2.OperationalError as error:
+            if "timeout expired" not in str(error):
+                raise
+            connection = self.connect_to_catalog(name, timeout_s=10)  # The test machine can be overloaded.
         try:
             cursor = connection.cursor()
             cursor.execute(sql, parameters or None)
