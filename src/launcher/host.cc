@@ -53,6 +53,10 @@ Result<std::string> get_admin_token(const ClusterConfig& config, const std::stri
   return authority->create_token({kAdminSubject, kAdminScopes, /*lifetime_s=*/std::nullopt, revocation_version});
 }
 
+std::filesystem::path get_cluster_directory(const NodeStatus& node) {
+  return std::filesystem::path(node.log_path).parent_path().parent_path();
+}
+
 Result<Host> Host::open(const std::filesystem::path& directory) {
   Host host;
   host.status_ = FTA_TRY(read_cluster_status(directory));
@@ -66,7 +70,7 @@ Result<Host> Host::open(const std::filesystem::path& directory) {
 // The log paths stay, because they show the former directory until `up` rewrites both files.
 void Host::rebase_paths() {
   if (status_.nodes.empty()) return;
-  const auto former_directory = std::filesystem::path(status_.nodes.front().log_path).parent_path().parent_path();
+  const auto former_directory = get_cluster_directory(status_.nodes.front());
   std::error_code ignored;
   has_moved_ = !std::filesystem::equivalent(former_directory, directory_, ignored);
   if (!has_moved_) return;

@@ -64,4 +64,7 @@ class Host {
   ClusterStatus status_;
 };
 
+// Returns the cluster directory of the last `up`, which differs from the present one after a move or a copy.
+std::filesystem::path get_cluster_directory(const NodeStatus& node);
+
 }  // namespace fta::launcher

@@ -129,6 +129,24 @@ Status restore_settings(const std::filesystem::path& directory, const Settings& 
   return save_cluster_config(directory / Host::kConfigFile, config);
 }
 
+Status check_original_is_stopped(Host& host, const HostPlan& plan) {
+  const std::vector<NodeStatus>& nodes = host.get_status().nodes;
+  if (nodes.empty()) return {};
+  const std::filesystem::path original_directory = get_cluster_directory(nodes.front());
+  std::error_code ignored;
+  if (std::filesystem::equivalent(original_directory, plan.directory, ignored)) return {};
+  auto original = Host::open(original_directory);
+  if (!original) return {};
+  for (const NodeStatus& node : original->get_status().nodes) {
+    if (node.pid == 0 || std::ranges::count(plan.node_names, node.name) == 0) continue;
+    return make_error(ErrorCode::precondition_failed,
+                      "{0} is a copy of {1}, where {2} is still running. To move the machine's directory, run "
+                      "`fta cluster down --dir {1}`, and then complete the copy",
+                      plan.directory.string(), original_directory.string(), node.name);
+  }
+  return {};
+}
+
 Result<std::vector<std::string>> defer_changes(Host& host, HostPlan& plan) {
   ClusterConfig& config = plan.config;
   std::vector<std::string> changes;

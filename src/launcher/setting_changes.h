@@ -28,4 +28,8 @@ Status stop_unlisted_backup_nodes(Host& host, const HostPlan& plan);
 // decreases, and increases whenever the backup nodes change.
 int64_t compute_inventory_version(const HostPlan& plan, const UpOptions& options);
 
+// Fails if `host` is a copy of a cluster directory in which one of the plan's nodes runs. The node would start a second
+// time, fence the first process, and report everything that was written after the copy as lost.
+Status check_original_is_stopped(Host& host, const HostPlan& plan);
+
 }  // namespace fta::launcher

@@ -345,6 +345,7 @@ Result<ClusterStatus> start_cluster(const UpOptions& options) {
   const auto ports = is_local ? FTA_TRY(assign_ports(plan)) : nullptr;
   // The nodes that are down must start even while an edit waits for this machine's restart.
   auto previous = Host::open(plan.directory);
+  if (previous && !is_local) FTA_TRY(check_original_is_stopped(*previous, plan));
   const auto deferred_changes = previous ? FTA_TRY(defer_changes(*previous, plan)) : std::vector<std::string>();
   auth::Secrets secrets = FTA_TRY(auth::read_secrets(plan.config.secrets_directory));
   plan.config.cluster_id = secrets.cluster_id;

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -79,3 +80,24 @@ def test_stopped_nodes_move_only_to_a_complete_copy(make_cluster, is_copy_outdat
     assert [os.path.basename(os.readlink(f"/proc/{host.get_node(name, True)['pid']}/cwd"))
             for name in ("host0-tape", "host0-buffer")] == [f"{prefix}-library", f"{prefix}-buffer"]
     assert result.returncode == is_copy_outdated
+
+
+def copy_directory(source, destination):
+    subprocess.run(["cp", "-aT", source, destination], check=True)
+
+
+def test_copy_of_a_running_machines_directory_is_not_started(inventory):
+    host, copy = inventory.hosts[0], inventory.hosts[3]
+    names = host.get_node_names()
+    host.pause(*names)
+    copy_directory(host.directory, copy.directory)
+    host.resume(*names)
+    inventory.path.write_text(inventory.path.read_text().replace('directory = "host0"', 'directory = "host3"'))
+    result = inventory.start_host(0, check=False)
+    assert result.returncode == 1 and f"fta cluster down --dir {host.directory}" in result.stderr
+    assert str(copy.directory) not in str(copy.description)
+    host.down()
+    shutil.rmtree(copy.directory)
+    copy_directory(host.directory, copy.directory)
+    inventory.start_host(0)
+    assert all(node["pid"] for node in copy.get_nodes(is_current=True))
