@@ -165,11 +165,15 @@ class TreeDownload {
       batch_.get_progress().print_notice(fmt::format("recalling {} from tape", format_count(file_count, "file")));
     }
     FTA_TRY(download_files(online_paths));
-    return wait_for_recalls(session_, request_ids, batch_.get_progress(),
-                            [&](const std::string& request_id, const auto& paths) -> Status {
-                              FTA_TRY(download_files(paths));
-                              return session_.client.release_files(request_id, paths);
-                            });
+    std::vector<std::string> out_of_scope_paths;
+    FTA_TRY(wait_for_recalls(
+        session_, request_ids, batch_.get_progress(),
+        [&](const std::string& request_id, const auto& paths) -> Status {
+          FTA_TRY(download_files(paths));
+          return session_.client.release_files(request_id, paths);
+        },
+        &out_of_scope_paths));
+    return download_files(out_of_scope_paths, /*can_stage=*/false);
   }
 
   Status fail_file(const std::string& path, const Error& error) {

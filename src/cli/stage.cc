@@ -53,21 +53,24 @@ Result<FileSelection> select_files(client::Client& client, const PathSelection& 
 }
 
 // The Tape REST API gives only a message, so the locality tells whether another attempt can succeed. An empty file
-// is always readable, and is appended to `online_paths`.
+// is always readable, and is appended to `online_paths`. If `out_of_scope_paths` is not null, it gets the paths that
+// the token may not stage.
 Status report_failures(client::Client& client, const std::vector<catalog::StageFile>& files, Progress& progress,
-                       std::vector<std::string>& online_paths) {
+                       std::vector<std::string>& online_paths, std::vector<std::string>* out_of_scope_paths) {
   std::vector<std::string> paths;
   paths.reserve(files.size());
   for (const catalog::StageFile& file : files) paths.push_back(file.path);
   const auto localities = FTA_TRY(client.get_localities(paths));
   for (size_t index = 0; index < files.size(); ++index) {
     const std::optional<catalog::Locality> locality = localities[index];
+    const bool is_out_of_scope = boost::contains(files[index].error, "has no scope that grants 'stage'");
     if (files[index].state == StageState::cancelled) {
       progress.add_failure(paths[index], {ErrorCode::cancelled, "the stage request was cancelled"});
     } else if (locality == catalog::Locality::none) {
       online_paths.push_back(paths[index]);
+    } else if (is_out_of_scope && out_of_scope_paths != nullptr) {
+      out_of_scope_paths->push_back(paths[index]);
     } else {
-      const bool is_out_of_scope = files[index].error.find("storage.stage") != std::string::npos;
       const bool is_retryable = locality && locality != catalog::Locality::lost && !is_out_of_scope;
       progress.add_failure(paths[index],
                            {is_retryable ? ErrorCode::unavailable : ErrorCode::not_found, files[index].error});
@@ -111,7 +114,7 @@ bool is_online(catalog::Locality locality) {
 }
 
 Status wait_for_recalls(const Session& session, const std::vector<std::string>& request_ids, Progress& progress,
-                        const OnlineHandler& on_online) {
+                        const OnlineHandler& on_online, std::vector<std::string>* out_of_scope_paths) {
   std::map<std::string, std::unordered_set<std::string>> finished_paths_by_request;  // Of the unfinished requests.
   for (const std::string& request_id : request_ids) finished_paths_by_request[request_id];
   const client::CallOptions options = session.make_transfer_options(progress);
@@ -128,7 +131,7 @@ Status wait_for_recalls(const Session& session, const std::vector<std::string>& 
         if (file.state == StageState::submitted || !finished_paths.insert(file.path).second) continue;
         file.state == StageState::completed ? online_paths.push_back(file.path) : failed_files.push_back(file);
       }
-      FTA_TRY(report_failures(session.client, failed_files, progress, online_paths));
+      FTA_TRY(report_failures(session.client, failed_files, progress, online_paths, out_of_scope_paths));
       if (!online_paths.empty()) FTA_TRY(on_online(request_id, online_paths));
       request = waiting_paths.contains(request_id) ? std::next(request) : finished_paths_by_request.erase(request);
     }

@@ -42,6 +42,15 @@ def test_get_without_the_stage_scope_is_retryable_while_a_pinned_file_is_offline
     assert result.returncode == 75 and "is pinned" in result.stderr, result.stderr
 
 
+def test_path_outside_the_stage_scope_fails_permanently_and_alone(cluster, tmp_path):
+    token = cluster.create_token("reader", "storage.read:/", "storage.stage:/own")
+    cluster.evict(write_files(cluster, "/own", "file") + write_files(cluster, "/other", "file"))
+    for command in (["get", "-r", "/", tmp_path / "first"], ["stage", "/"]):
+        result = run_as_user(cluster, token, *command, check=False)
+        assert result.returncode == 1 and "/other/file" in result.stderr and "/own" not in result.stderr, result.stderr
+    assert (tmp_path / "first/own/file").read_bytes() == b"content"
+
+
 def test_stage_fails_for_a_path_whose_pinned_file_was_replaced(cluster):
     write_files(cluster, "/data", "kept", "replaced")
     request_id, = cluster.run_fta_json("stage", "/data")["request_ids"]
