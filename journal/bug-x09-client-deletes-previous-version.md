@@ -23,6 +23,11 @@ has no such record, and failed before its handler, in the check for revocations.
 failure too, and refuses the DELETE itself until the record commits. Test:
 `test_rclone_cleanup_after_an_upload_during_a_catalog_outage_keeps_the_file`.
 
+**A third test**, run by a model, lost the previous version when the token expired at the PUT: rclone renewed it for the DELETE. A
+correctly signed token that expired within the last hour now suffices for the record. Test:
+`test_rclone_cleanup_after_its_token_expired_keeps_the_file`.
+
 **Still open.** gfal2, and an upload of rclone whose failure is unknown to both the catalog and the gateway that gets the DELETE:
-it reached no gateway, or one that cannot reach the catalog and then restarts or is bypassed. That DELETE equals a deliberate one.
+it reached no gateway, or one that cannot verify its token, or one that cannot reach the catalog and then restarts or is
+bypassed. That DELETE equals a deliberate one.
 The expected failure is `test_rclone_cleanup_after_a_lost_upload_keeps_the_file`.

@@ -144,11 +144,12 @@ class JwtAuthority final : public TokenAuthority {
     return make_error(ErrorCode::invalid_argument, "the token would exceed {} bytes", kMaxTokenBytes);
   }
 
-  Result<std::shared_ptr<const Principal>> verify_token(std::string_view token) const override {
+  Result<std::shared_ptr<const Principal>> verify_token_with_grace(std::string_view token,
+                                                                   double expiry_grace_s) const override {
     if (token.size() > kMaxTokenBytes) return reject_token(fmt::format("longer than {} bytes", kMaxTokenBytes));
     const VerifiedToken verified = FTA_TRY(verify_with_cache(std::string(token)));
     const double now_s = get_unix_time_s();
-    if (verified.expiry_s && now_s >= *verified.expiry_s) return reject_token("expired");
+    if (verified.expiry_s && now_s >= *verified.expiry_s + expiry_grace_s) return reject_token("expired");
     if (verified.not_before_s && now_s + kClockSkewS < *verified.not_before_s) return reject_token("not valid yet");
     if (is_revoked(*verified.principal)) return reject_token("revoked");
     return verified.principal;
@@ -338,13 +339,15 @@ Result<std::unique_ptr<TokenAuthority>> TokenAuthority::load(const ClusterConfig
   return authority;
 }
 
-Result<std::shared_ptr<const Principal>> TokenAuthority::authenticate_bearer(std::string_view authorization) const {
+Result<std::shared_ptr<const Principal>> TokenAuthority::authenticate_bearer(std::string_view authorization,
+                                                                             double expiry_grace_s) const {
   constexpr std::string_view kScheme = "Bearer ";
   if (authorization.size() <= kScheme.size() || strncasecmp(authorization.data(), "Bearer ", kScheme.size()) != 0) {
     return make_error(ErrorCode::unauthenticated, "the request needs the header 'Authorization: Bearer TOKEN'");
   }
-  return verify_token(
-      authorization.substr(std::min(authorization.find_first_not_of(' ', kScheme.size()), authorization.size())));
+  return verify_token_with_grace(
+      authorization.substr(std::min(authorization.find_first_not_of(' ', kScheme.size()), authorization.size())),
+      expiry_grace_s);
 }
 
 }  // namespace fta::auth

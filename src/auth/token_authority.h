@@ -33,9 +33,16 @@ class TokenAuthority {
   virtual Result<std::string> create_token(const TokenClaims& claims) const = 0;
 
   // Returns `unauthenticated` with the cause for an invalid or revoked token.
-  virtual Result<std::shared_ptr<const Principal>> verify_token(std::string_view token) const = 0;
+  Result<std::shared_ptr<const Principal>> verify_token(std::string_view token) const {
+    return verify_token_with_grace(token, 0);
+  }
+  // Also accepts a token that expired less than `expiry_grace_s` ago, which identifies its sender but must authorize
+  // nothing.
+  virtual Result<std::shared_ptr<const Principal>> verify_token_with_grace(std::string_view token,
+                                                                           double expiry_grace_s) const = 0;
   // Verifies the value of an Authorization header.
-  Result<std::shared_ptr<const Principal>> authenticate_bearer(std::string_view authorization) const;
+  Result<std::shared_ptr<const Principal>> authenticate_bearer(std::string_view authorization,
+                                                               double expiry_grace_s = 0) const;
 
   // See signing_keys.h.
   virtual std::string get_active_key_id() const = 0;

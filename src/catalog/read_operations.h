@@ -22,14 +22,15 @@ struct RecordCutRead {
   FTA_OPERATION(record_cut_read, batched, Empty)
   RequestedRange range;
   int64_t cut_offset = 0;
-  FTA_FIELDS(RecordCutRead, range, cut_offset)
+  std::string read_id;  // If not empty, the OpenTransfer to close.
+  FTA_FIELDS(RecordCutRead, range, cut_offset, read_id)
 };
 
 // Fails with precondition_failed if `range` is the rest of a recent cut read of another file at the same path.
 struct CheckResumedRead {
   FTA_OPERATION(check_resumed_read, batched, Empty)
   RequestedRange range;
-  // Also refuses, for a minute, the cut range itself if it names its end, which derives from the other file's size.
+  // Also refuses a recent cut range itself if it names its end, which derives from the other file's size.
   bool refuses_repeat = false;
   FTA_FIELDS(CheckResumedRead, range, refuses_repeat)
 };

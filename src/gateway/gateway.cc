@@ -41,12 +41,7 @@ constexpr std::array<MethodHandler, 9> kMethodHandlers{{{"GET", handle_get, fals
 Result<std::shared_ptr<const auth::Principal>> authenticate_request(Gateway& gateway, http::Exchange& exchange) {
   const http::Request& request = exchange.get_request();
   auto principal = gateway.context.authenticate_request(exchange);
-  if (!principal && principal.error().is_retryable() && request.method == "PUT") {
-    // The list of revocations is outdated. It suffices for a record that only restricts the token's subject.
-    const auto sender = gateway.context.tokens.authenticate_bearer(request.headers.get("Authorization"));
-    const auto path = normalize_path(request.path);
-    if (sender && path) queue_failure_record({gateway, exchange, **sender, *path});
-  }
+  if (!principal && request.method == "PUT") record_unauthenticated_upload(gateway, exchange, principal.error());
   const std::string_view signature = request.get_parameter(kSignatureParameter);
   if (principal || signature.empty()) return principal;
   const std::string path = FTA_TRY(normalize_path(request.path));

@@ -125,6 +125,9 @@ Status send_ranges(const Call& call, const catalog::Entry& entry, const std::vec
         catalog::RecordCutRead{describe_range(call, entry, ranges[0]), ranges[0].offset + sent_bytes});
   }
   if (!sent) return sent;
+  // The last bytes can still be lost in socket and proxy buffers. Only rclone resumes a range that ends before the
+  // file.
+  if (record && (get_end(ranges[0]) == entry.size || call.repeats_cut_ranges())) record->close_as_cut_read();
   return closing_delimiter.empty() ? Status() : exchange.write(closing_delimiter);
 }
 

@@ -242,6 +242,13 @@ bool needs_failure_record(const Call& call) {
   return call.deletes_after_failed_upload() && call.principal.has_permission(auth::Permission::modify, call.path);
 }
 
+void record_failure(const Call& call, bool waits_for_catalog) {
+  Gateway& gateway = call.gateway;
+  const catalog::RecordFailedReplacement failure{call.principal.subject, call.path};
+  if (waits_for_catalog && gateway.get_catalog().call(failure)) return;
+  gateway.failed_uploads.queue_record(gateway.get_catalog(), gateway.cleanups, failure);
+}
+
 Result<catalog::UploadOutcome> receive_file(const Call& call, std::optional<TransferRecord>& record) {
   FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
   FTA_TRY(check_new_path(call.path));
@@ -309,10 +316,16 @@ int get_upload_status(const Error& error) {
   return error.is_retryable() || status >= 500 ? 504 : status;
 }
 
-void queue_failure_record(const Call& call) {
-  if (!needs_failure_record(call)) return;
-  Gateway& gateway = call.gateway;
-  gateway.failed_uploads.queue_record(gateway.get_catalog(), gateway.cleanups, {call.principal.subject, call.path});
+void record_unauthenticated_upload(Gateway& gateway, http::Exchange& exchange, const Error& error) {
+  constexpr double kExpiryGraceS = 3600;
+  const http::Request& request = exchange.get_request();
+  const auto path = normalize_path(request.path);
+  if (!path) return;
+  const auto sender = gateway.context.tokens.authenticate_bearer(request.headers.get("Authorization"), kExpiryGraceS);
+  if (!sender) return;
+  const catalog::UserScope user_scope((*sender)->subject);
+  const Call call{gateway, exchange, **sender, *path};
+  if (needs_failure_record(call)) record_failure(call, /*waits_for_catalog=*/!error.is_retryable());
 }
 
 Status handle_put(const Call& call) {
@@ -322,9 +335,7 @@ Status handle_put(const Call& call) {
   const auto outcome = receive_file(call, record);
   if (!outcome && record) {
     record->skip_close();
-    if (!call.gateway.get_catalog().call(catalog::RecordFailedReplacement{call.principal.subject, call.path})) {
-      queue_failure_record(call);
-    }
+    record_failure(call, /*waits_for_catalog=*/true);
   }
   record.reset();  // Before the response, after which the client can mean to delete the file.
   if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));

@@ -31,8 +31,9 @@ Result<bool> is_already_stored(const Call& call, const StoreRequest& request);
 // Returns the status that reports `error` to an uploader. It is never 429, 500, 502 or 503: gfal-copy exits 0 on those.
 int get_upload_status(const Error& error);
 
-// For a PUT that fails while the catalog does not answer: keeps the client from deleting the previous version.
-void queue_failure_record(const Call& call);
+// Keeps the client from deleting the previous version after a PUT whose authentication failed with `error`, if its
+// token has just expired, or the list of revocations could not be loaded.
+void record_unauthenticated_upload(Gateway& gateway, http::Exchange& exchange, const Error& error);
 
 Status handle_put(const Call& call);
 

@@ -35,6 +35,11 @@ void TransferRecord::skip_close() {
   is_open_ = false;
 }
 
+void TransferRecord::close_as_cut_read() {
+  skip_close();
+  gateway_.record_or_retry(catalog::RecordCutRead{transfer_.range, transfer_.range.end_offset, transfer_.read_id});
+}
+
 void TransferRecord::cancel_renewal() {
   if (!renewal_) return;
   renewal_->is_pending = false;

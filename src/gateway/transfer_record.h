@@ -40,6 +40,9 @@ class TransferRecord {
   // For a failed transfer: closing the record could overtake the delayed record of the failure.
   void skip_close();
 
+  // For a read that has been sent completely: replaces the record with that of a cut at its end.
+  void close_as_cut_read();
+
  private:
   struct Renewal {
     const double started_at_s = get_monotonic_s();

@@ -60,6 +60,18 @@ def test_rclone_cleanup_after_an_upload_during_a_catalog_outage_keeps_the_file(c
     wait_until(lambda: cluster.delete("/file", **options).status_code in (204, 404))
 
 
+def test_rclone_cleanup_after_its_token_expired_keeps_the_file(shared_cluster, directory):
+    cluster, options = shared_cluster, {"headers": {"User-Agent": "rclone/v1.60.1"}}
+    token = cluster.run_fta("token", "create", "--subject=admin", "--scope=storage.modify:/", "--lifetime=1s").stdout
+    token = token.strip()
+    wait_until(lambda: cluster.request("HEAD", "/", token=token).status_code == 401)
+    for sent_token, expected_status in [(token[:-8] + "A" * 8, 204), (token, 412)]:
+        cluster.write_file(directory, b"previous")
+        check_problem(cluster.put(directory, b"new", token=sent_token, endpoint=0, **options), 401)
+        assert cluster.delete(directory, endpoint=1, **options).status_code == expected_status
+    assert cluster.read_file(directory) == b"previous"
+
+
 @known_bugs.expect_failure("X9: rclone deletes the previous version after an upload that reached no gateway")
 def test_rclone_cleanup_after_a_lost_upload_keeps_the_file(shared_cluster, directory, tmp_path):
     def drop_upload(request):

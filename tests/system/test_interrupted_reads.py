@@ -4,12 +4,14 @@ import concurrent.futures
 import contextlib
 import http.client
 import os
+import threading
 
 import pytest
 import requests
 
 import known_bugs
 from harness import check_problem, run_client, wait_until
+from http_relay import call_once_at, serve_relay
 
 MIB = 1 << 20
 
@@ -88,12 +90,50 @@ def test_rclone_does_not_apply_its_ranges_to_a_larger_version(shared_cluster, di
     assert is_whole_version or download.result().returncode != 0
 
 
-def test_complete_read_does_not_restrict_later_ranges(shared_cluster, directory):
-    headers = {"User-Agent": "curl/7.88.1"}
-    shared_cluster.write_file(directory, b"old")
-    shared_cluster.read_file(directory, headers=headers)
-    shared_cluster.write_file(directory, b"new")
-    assert wait_until(lambda: shared_cluster.get(directory, headers=headers | {"Range": "bytes=1-"})).content == b"ew"
+@known_bugs.expect_failure("X61: rclone applies the size in its listing to a file that was replaced since then")
+def test_rclone_does_not_apply_a_listed_size_to_a_larger_version(shared_cluster, directory, tmp_path):
+    def replace_before_read(request):
+        with lock:
+            replace_once(request)
+
+    lock, new = threading.Lock(), os.urandom(5 * MIB)
+    replace_once = call_once_at("GET", directory, lambda _: shared_cluster.write_file(directory, new))
+    shared_cluster.write_file(directory, bytes(4 * MIB))
+    with serve_relay(shared_cluster, replace_before_read) as url:
+        result = run_client(shared_cluster, "rclone", "copyto", f"--webdav-url={url}", "--multi-thread-cutoff=3M",
+                            f":webdav:{directory}", tmp_path / "copy", check=False)
+    is_whole_version = (tmp_path / "copy").exists() and (tmp_path / "copy").read_bytes() == new
+    with known_bugs.check_promise():
+        assert is_whole_version or result.returncode != 0
+
+
+def test_rclone_does_not_repeat_its_range_after_a_gateway_crash(shared_cluster, directory):
+    cluster, headers = shared_cluster, {"User-Agent": "rclone/v1.60.1", "Range": f"bytes=0-{4 * MIB - 1}"}
+    cluster.write_file(directory, bytes(4 * MIB))
+    with pause_read_before_last_block(cluster, lambda: cluster.get(directory, endpoint=0, headers=headers)):
+        cluster.kill("buffer-0")
+    cluster.up()
+    wait_until(lambda: cluster.put(directory, b"n" * (5 * MIB)))
+    check_problem(cluster.get(directory, headers=headers), 412, "replaced")
+
+
+def test_complete_read_restricts_only_its_unconditional_resume(shared_cluster, directory):
+    """The gateway cannot tell whether the client has received the bytes."""
+    def read_range(text, **headers):
+        return cluster.get(directory, headers={"User-Agent": "curl/7.88.1", "Range": f"bytes={text}", **headers})
+
+    cluster = shared_cluster
+    cluster.write_file(directory, b"old file")
+    file_id, = cluster.query_catalog("SELECT (resolve_path(%s)).entry_id", directory)[0]
+    count_rows = "SELECT (SELECT count(*) FROM cut_reads WHERE file_id = %s), count(*) FROM open_transfers" \
+                 " WHERE file_id = %s"
+    for text, expected_count in [("0-", 1), ("0-", 1), ("1-2", 1), ("4-", 2)]:
+        assert read_range(text).ok
+        wait_until(lambda: cluster.query_catalog(count_rows, file_id, file_id) == [(expected_count, 0)])
+    etag = cluster.put(directory, b"new file").headers["ETag"]
+    check_problem(read_range("1-"), 412, "replaced")
+    assert [read_range("0-").content, read_range("1-2").content] == [b"new file", b"ew"]
+    assert read_range("1-", **{"If-Range": etag}).content == b"ew file"
 
 
 def test_proxied_ranges_keep_their_replica(cluster):

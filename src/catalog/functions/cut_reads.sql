@@ -2,6 +2,9 @@
 
 CREATE FUNCTION get_cut_read_lifetime_s() RETURNS float8 LANGUAGE sql IMMUTABLE RETURN 3600;
 
+-- Exceeds a renewal interval plus rclone's I/O timeout, 300 s each.
+CREATE FUNCTION get_open_transfer_window_s() RETURNS float8 LANGUAGE sql IMMUTABLE RETURN 900;
+
 CREATE FUNCTION get_reader_key(arguments jsonb) RETURNS uuid LANGUAGE sql STABLE
 RETURN md5(concat(arguments->>'path', E'\n', arguments->>'user'))::uuid;
 
@@ -10,12 +13,18 @@ DECLARE
   row_limit CONSTANT int := 100;
   now_s float8 := get_service_time();
   cutoff_s float8 := now_s - get_cut_read_lifetime_s();
+  cut cut_reads := jsonb_populate_record(NULL::cut_reads, (request->'range') || request);
+  key uuid := get_reader_key(request->'range');
 BEGIN
   DELETE FROM cut_reads
   WHERE ctid = ANY (ARRAY(SELECT ctid FROM cut_reads WHERE uptime_s < cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED));
-  INSERT INTO cut_reads
-  SELECT get_reader_key(request->'range'), file_id, start_offset, (request->>'cut_offset')::bigint, end_offset, now_s
-  FROM jsonb_to_record(request->'range') requested (file_id bigint, start_offset bigint, end_offset bigint);
+  DELETE FROM cut_reads WHERE ctid = ANY (ARRAY(  -- Repeated downloads keep one row.
+    SELECT ctid FROM cut_reads
+    WHERE reader_key = key AND (file_id, start_offset, cut_offset, end_offset)
+                               = (cut.file_id, cut.start_offset, cut.cut_offset, cut.end_offset)
+    FOR UPDATE SKIP LOCKED));
+  INSERT INTO cut_reads VALUES (key, cut.file_id, cut.start_offset, cut.cut_offset, cut.end_offset, now_s);
+  IF request->>'read_id' <> '' THEN PERFORM close_transfer(jsonb_build_object('transfer', request)); END IF;
   RETURN '{}';
 END $$;
 
@@ -36,9 +45,11 @@ BEGIN
         AND resume_offset > min_offset AND resume_offset <= max_offset
         AND (request#>>'{range,end_offset}')::bigint IN (end_offset, open_end_offset);
   IF NOT FOUND AND (request->'refuses_repeat')::boolean THEN
-    PERFORM FROM cut_reads
-    WHERE reader_key = key AND file_id <> (request#>>'{range,file_id}')::bigint
-          AND bypass_index(uptime_s) >= get_service_time() - repeat_window_s
+    PERFORM FROM (SELECT reader_key, file_id, start_offset, end_offset, uptime_s + repeat_window_s end_s FROM cut_reads
+                  UNION ALL
+                  SELECT reader_key, file_id, start_offset, end_offset, uptime_s + get_open_transfer_window_s()
+                  FROM open_transfers) reads
+    WHERE reader_key = key AND file_id <> (request#>>'{range,file_id}')::bigint AND end_s >= get_service_time()
           AND start_offset = resume_offset AND end_offset = (request#>>'{range,end_offset}')::bigint;
   END IF;
   IF NOT FOUND THEN RETURN '{}'; END IF;

@@ -16,7 +16,7 @@ END $$;
 
 CREATE FUNCTION check_cleanup_delete(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  open_upload_window_s CONSTANT float8 := 900;  -- Exceeds a renewal interval plus rclone's I/O timeout, 300 s each.
+  open_upload_window_s CONSTANT float8 := get_open_transfer_window_s();
   id bigint := (resolve_path(request->>'path')).entry_id;
   key uuid := get_reader_key(request);
 BEGIN
