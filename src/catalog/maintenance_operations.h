@@ -26,7 +26,7 @@ struct MaintenanceStep {
 // grant_pins               completes the stage requests of files on disk that waited for pin budget
 // resume_deferred          queues deferred archive jobs again
 // lower_future_times       keeps a backward clock step from postponing a retry, or a tape's reclaim or verification
-// reassign_recalls         gives a blocked user's recall to another user who waits for the same file
+// reassign_recalls         gives a recall that cannot be served for its owner to another who waits for the same file
 // fail_unloadable_recalls  fails the stage requests of files none of whose tapes can be loaded
 // purge_removed_nodes      drops the replicas and notices of removed nodes
 // rewrite_moved_links      writes the second record of each moved name again, in a transaction of its own (R10)

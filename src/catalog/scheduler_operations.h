@@ -143,6 +143,9 @@ struct ApplyDecisions {
   std::vector<TapeId> rerouted_tape_ids;  // Not sent: each takes a RerouteRecalls.
   std::vector<LibraryCost> library_costs;
   std::optional<std::vector<std::string>> blocked_users;  // If set, replaces the users whose recalls must wait.
+  // Set while some queued file exceeds the free recall space. A rewrite takes over the users' jobs for larger files
+  // that it needs too, so that they are read into the repack space.
+  std::optional<int64_t> max_recall_file_bytes;
   // Replaces the tapes whose read mounts serve only the jobs of small requests, for as long as they have any.
   std::vector<TapeId> expedited_tape_ids;
   // Replaces the tapes whose jobs are all read into the buffer's repack space, also those of blocked users. A file has
@@ -156,8 +159,8 @@ struct ApplyDecisions {
   std::vector<TapeId> suspended_tape_ids;  // Their repacks lose their jobs, until they are started again.
   std::vector<PoolId> stalled_pool_ids;    // Sorted. Replaces the pools whose rewrites get no read and no buffer space.
   FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, suffix_repack_tape_ids, library_costs,
-             blocked_users, expedited_tape_ids, unblocked_tape_ids, borrowing_tape_ids, small_request_file_count,
-             popularity_window_s, suspended_tape_ids, stalled_pool_ids)
+             blocked_users, max_recall_file_bytes, expedited_tape_ids, unblocked_tape_ids, borrowing_tape_ids,
+             small_request_file_count, popularity_window_s, suspended_tape_ids, stalled_pool_ids)
 };
 
 // Moves up to 2,000 of the tape's recalls to other usable copies. A repeat can move the next 2,000.

@@ -157,6 +157,7 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
   decisions.stalled_pool_ids = stalled_pool_ids_;
   decisions.borrowing_tape_ids = plan_.borrowing_tape_ids;
   decisions.blocked_users = select_blocked_users(state);
+  if (lacks_recall_space(state)) decisions.max_recall_file_bytes = state.buffer.max_recall_file_bytes;
 
   const bool is_adaptive = state.settings.scheduling_policy == SchedulingPolicy::adaptive;
   std::vector<Demand> demands;

@@ -88,6 +88,14 @@ bool can_serve_queue(const ClusterState& state, const std::vector<std::string>& 
 
 }  // namespace
 
+bool lacks_recall_space(const ClusterState& state) {
+  return std::ranges::any_of(state.recall_queues, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second, [&](const QueueSummary& queue) {
+      return !state.buffer.can_store_file(queue.max_file_bytes, false);
+    });
+  });
+}
+
 bool is_blocked(const ClusterState& state, const std::vector<std::string>& blocked_users, const QueueSummary& queue) {
   return std::ranges::binary_search(blocked_users, queue.user) ||
          std::ranges::binary_search(state.over_budget_users, queue.user);

@@ -9,6 +9,9 @@ namespace fta::scheduler {
 // Returns, in order, the users whose recalls must wait because their pins hold too much of the recall share.
 std::vector<std::string> select_blocked_users(const ClusterState& state);
 
+// True if the file of some recall job fits in no node's free recall space.
+bool lacks_recall_space(const ClusterState& state);
+
 // True if the queue's user is in `blocked_users`, or over its pin budget.
 bool is_blocked(const ClusterState& state, const std::vector<std::string>& blocked_users, const QueueSummary& queue);
 

@@ -111,6 +111,21 @@ def test_repair_does_not_wait_for_a_blocked_user(catalog, is_blocked_first):
     assert list_recall_users(catalog) == ["user"]
 
 
+@pytest.mark.parametrize("is_space_short_first", [False, True])
+def test_repair_does_not_wait_for_recall_space(catalog, is_space_short_first):
+    archive_files(catalog, [(1, 4), (2, 4)])
+    catalog.stage("/0")
+    catalog.stage("/1")
+    apply_decisions(catalog, max_recall_file_bytes=99 if is_space_short_first else None)
+    report_loss(catalog, 1)
+    catalog.maintain()
+    query = "SELECT user_name, created_at_s FROM recall_jobs ORDER BY file_id"
+    times_s = [time_s for _, time_s in catalog.query(query)]
+    for byte_count, expected_user in [(99, ""), (100, "user"), (0, ""), (None, "user")]:
+        apply_decisions(catalog, max_recall_file_bytes=byte_count)
+        assert catalog.query(query) == list(zip([expected_user, "user"], times_s))
+
+
 @pytest.fixture
 def lost_file_repack(catalog):
     archive_files(catalog, [(1, 4)] * 4)

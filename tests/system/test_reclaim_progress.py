@@ -140,6 +140,29 @@ def test_full_buffer_leaves_space_to_repack_files_of_half_a_node(cluster):
     check_reclaim(cluster, contents, ["/data/0"], 10)
 
 
+def pin_recall_share(cluster):
+    """Pins 650 kB of the 740 kB that two nodes of 1 MB have for recalls."""
+    paths = list(write_archived_files(cluster, "/pinned", [50_000] * 13))
+    cluster.wait_until_staged(cluster.stage(paths))
+    wait_until(lambda: sum(gauges := get_gauges(cluster, "recall_bytes")) == 650_000 and max(gauges) <= 370_000)
+
+
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2, drives=2)
+def test_recall_that_lacks_space_does_not_delay_the_rewrite_of_its_file(cluster):
+    contents = write_archived_files(cluster, "/data", [200_000])
+    other_tape = get_copies(cluster, "/data/0")[1].tape
+    cluster.run_fta("tape", "disable", other_tape)  # The second copy of the next file goes to a tape without deletes.
+    contents |= write_archived_files(cluster, "/damaged", [200_000])
+    copy = get_copies(cluster, "/damaged/0")[0]
+    assert copy.tape == get_copies(cluster, "/data/0")[0].tape
+    pin_recall_share(cluster)
+    cluster.run_fta("tape", "enable", other_tape)
+    flip_bit(cluster, copy.tape, copy.position + copy.length // 2)
+    cluster.stage(["/damaged/0"])
+    check_reclaim(cluster, contents, ["/data/0"], TIMEOUT_S)
+    assert [copy.is_healthy for copy in get_copies(cluster, "/damaged/0")] == [True, True]
+
+
 @known_bugs.expect_failure("X81: a file is not repacked while no node can hold it beside one unarchived file")
 @pytest.mark.settings(**SMALL_NODES, buffer_nodes=2, drives=2)
 def test_large_unarchived_file_leaves_space_to_repack(cluster):

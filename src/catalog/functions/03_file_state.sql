@@ -153,6 +153,7 @@ DECLARE
   repack_file_count CONSTANT bigint := 1e9;
   migration_file_count CONSTANT bigint := 2e9;
   blocked_users text[] := get_blocked_users();
+  max_user_file_bytes bigint := (SELECT max_recall_file_bytes FROM scheduler_state);
   costs jsonb := (SELECT jsonb_object_agg(tape_id, get_read_cost(tape_id))
                   FROM (SELECT DISTINCT bypass_index(tape_id) tape_id FROM segments
                         WHERE file_id = ANY (file_ids) AND detached_tape_id IS NULL) used);
@@ -184,7 +185,8 @@ BEGIN
                   THEN (SELECT oldest_delete_at_s FROM tapes WHERE tape_id = copies.tape_id) END,
              is_current = (is_rerouting AND is_readable_cost(cost)), cost, hashint4(tape_id)
     LIMIT 1) source
-  -- A rewrite then takes the job from blocked users. On a repacking tape the leader lifts their block instead.
+  -- A rewrite then takes the job from blocked users, and from all users while the file exceeds their recall space. On a
+  -- repacking tape the leader lifts their block instead.
   CROSS JOIN LATERAL (SELECT NOT is_repacking AND (SELECT lacks_copy FROM file_states WHERE file_id = files.file_id)
                       OFFSET 0) rewrite (serves_other_tape)
   -- Among equally small requests the newest owns the job, so that it does not wait in an earlier user's backlog.
@@ -192,13 +194,18 @@ BEGIN
     SELECT user_name, request.*
     FROM recall_owners, LATERAL (SELECT file_count, created_at_s FROM stage_requests
                                  WHERE request_id = recall_owners.request_id OFFSET 0) request
-    WHERE file_id = files.file_id AND NOT (serves_other_tape AND user_name = ANY (blocked_users))
+    WHERE file_id = files.file_id
+          AND (serves_other_tape AND (user_name = ANY (blocked_users) OR size > max_user_file_bytes)) IS NOT TRUE
     ORDER BY user_name = ANY (blocked_users), file_count, created_at_s DESC LIMIT 1) owner ON true
   WHERE file_id = ANY (file_ids)
   ON CONFLICT (file_id) DO UPDATE
   SET tape_id = excluded.tape_id, position = excluded.position, user_name = excluded.user_name,
       request_file_count = excluded.request_file_count, shared_users = excluded.shared_users,
-      created_at_s = CASE queued.user_name WHEN excluded.user_name THEN queued.created_at_s ELSE get_time() END
+      -- The job keeps its age between a user and a rewrite, because it can alternate with the free recall space.
+      created_at_s = CASE WHEN queued.user_name = excluded.user_name
+                               OR ('' IN (queued.user_name, excluded.user_name)
+                                   AND queued.shared_users @> excluded.shared_users)
+                          THEN queued.created_at_s ELSE get_time() END
   WHERE (queued.tape_id, queued.position, queued.user_name, queued.request_file_count, queued.shared_users)
         IS DISTINCT FROM (excluded.tape_id, excluded.position, excluded.user_name, excluded.request_file_count,
                           excluded.shared_users);

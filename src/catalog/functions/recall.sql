@@ -102,12 +102,17 @@ END $$;
 CREATE FUNCTION reassign_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   blocked_users text[] := get_blocked_users();
+  max_user_file_bytes bigint := (SELECT max_recall_file_bytes FROM scheduler_state);
   file_ids bigint[];
 BEGIN
   IF NOT lock_term(request) THEN RETURN make_fenced_error('term'); END IF;
   file_ids := ARRAY(SELECT file_id FROM recall_jobs
                     WHERE user_name = ANY (blocked_users || ''::text) AND shared_users IS NOT NULL
                           AND NOT shared_users <@ (blocked_users || user_name)
+                          AND (user_name = '' AND size > max_user_file_bytes) IS NOT TRUE
+                    UNION ALL
+                    SELECT file_id FROM recall_jobs
+                    WHERE user_name <> '' AND '' = ANY (shared_users) AND size > max_user_file_bytes
                     LIMIT (request->>'limit')::int);
   PERFORM reconcile_files(file_ids);
   RETURN make_item_count(cardinality(file_ids));

@@ -166,6 +166,7 @@ DECLARE
   unblocked_ids int[] := select_ids(request, '$.unblocked_tape_ids[*]');
   small_count bigint := coalesce((request->>'small_request_file_count')::bigint, 0);
   window_s float8 := coalesce((request->>'popularity_window_s')::float8, 0);
+  max_recall_bytes bigint := request->>'max_recall_file_bytes';
   cost jsonb;
   horizon_s float8;
 BEGIN
@@ -173,6 +174,9 @@ BEGIN
   IF request->'blocked_users' <> 'null' THEN
     UPDATE scheduler_state SET blocked_users = to_text_array(request->'blocked_users');
   END IF;
+  UPDATE scheduler_state SET max_recall_file_bytes = max_recall_bytes
+  WHERE max_recall_file_bytes IS DISTINCT FROM max_recall_bytes;
+  IF FOUND THEN PERFORM wake_subscribers('pins'); END IF;
   UPDATE scheduler_state
   SET expedited_tape_ids = expedited_ids, small_request_file_count = small_count, popularity_window_s = window_s
   WHERE (expedited_tape_ids, small_request_file_count, popularity_window_s) <> (expedited_ids, small_count, window_s);
