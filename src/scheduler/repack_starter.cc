@@ -116,8 +116,10 @@ void RepackStarter::suspend_excess_repacks(const PoolState& pool, const PoolSpac
 std::vector<TapeId> RepackStarter::finish_starts() {
   for (const auto& [pool_id, space] : spaces_) {
     if (space.repacking_count > 0 || space.repacking_bytes > 0 || space.has_repack_mount) continue;
-    const TapeState* tape = space.scratch_count == 0 ? find_next_spare(state_.pools.at(pool_id), space) : nullptr;
+    const PoolState& pool = state_.pools.at(pool_id);
+    const TapeState* tape = space.scratch_count == 0 ? find_next_spare(pool, space) : nullptr;
     if (tape == nullptr) tape = fallback_tapes_[pool_id];  // Refusing it too would be a certain stall.
+    if (tape == nullptr) tape = find_oversize_spare(pool, space);
     if (tape != nullptr) start_repack(*tape);
   }
   return std::move(tape_ids_);
@@ -134,6 +136,19 @@ const TapeState* RepackStarter::find_next_spare(const PoolState& pool, const Poo
     if (shortest == nullptr || tape->live_bytes < shortest->live_bytes) shortest = tape;
   }
   return shortest;
+}
+
+// A tape that exceeds all others together takes no new files, and the files that a repack has put on it reserve as much
+// space on the others. A write needs a whole tape outside the reserve, so the files move back once ingest has none.
+const TapeState* RepackStarter::find_oversize_spare(const PoolState& pool, const PoolSpace& space) const {
+  if (!space.has_oversize_tape || pool.ingest_queue.job_count == 0 || !is_exhausted(space)) return nullptr;
+  const auto largest = std::ranges::find_if(pool.tapes, [&](const TapeState* tape) {
+    return !tape->is_retired && tape->capacity_bytes == space.max_capacity_bytes;
+  });
+  const TapeState& tape = **largest;
+  const bool can_start = tape.live_file_count > 0 && tape.lost_bytes == 0 && tape.is_modifiable() &&
+                         !tape.is_being_reclaimed() && !tape.has_mount() && state_.is_mountable(tape);
+  return can_start && fits_in_any_order(space, tape) ? &tape : nullptr;
 }
 
 void RepackStarter::start_repack(const TapeState& tape) {

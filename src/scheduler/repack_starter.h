@@ -34,6 +34,7 @@ class RepackStarter {
     return used_slot_counts_[{tape.pool_id, tape.is_repack_requested}];
   }
   const TapeState* find_next_spare(const PoolState& pool, const PoolSpace& space) const;
+  const TapeState* find_oversize_spare(const PoolState& pool, const PoolSpace& space) const;
   void start_repack(const TapeState& tape);
 
   const ClusterState& state_;

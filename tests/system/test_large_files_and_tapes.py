@@ -6,7 +6,7 @@ import pytest
 
 import known_bugs
 from harness import wait_until
-from test_reclaim_deadline import check_reclaim
+from test_reclaim_deadline import check_reclaim, write_archived_files
 from test_tape_recovery import wait_until_no_mount
 
 pytestmark = pytest.mark.settings(catalog_members=1, tape_copies=1, libraries=1, tape_servers=1, drives=1)
@@ -52,3 +52,13 @@ def test_pool_with_one_large_tape_archives_only_what_it_can_reclaim(cluster):
     cluster.run_fta(*add_large_tape)
     cluster.wait_until_archived(list(contents))
     check_reclaim(cluster, contents, ["/4"], 40)
+
+
+@pytest.mark.settings(tapes=1, tape_capacity_bytes="2MB", reclaim_deadline_s=10)
+def test_pool_of_two_unequal_tapes_takes_new_files_after_a_repack(cluster):
+    cluster.run_fta("tape", "add", "--library", "library-0", "--count", "1", "--capacity", "2200kB")
+    contents = write_archived_files(cluster, "/old", [100_000] * 2)
+    check_reclaim(cluster, contents, ["/old/0"], 40)
+    contents |= write_archived_files(cluster, "/new", [100_000])
+    cluster.evict(list(contents))
+    assert cluster.recall(list(contents)) == contents
