@@ -36,6 +36,7 @@ announcement has to arrive first, and keeps it across a change of leader. Tests:
   disk and the unarchived one must stay (P4), so the only prevention is to refuse that upload for as long as the other file
   exists, also in an idle cluster. `test_large_unarchived_file_leaves_space_to_repack` is the expected failure.
 - Pins and unarchived files together fill every node. A pin is never revoked and ingest keeps its floor, so this lasts until
-  the pins end.
+  the pins end. `test_pins_and_unarchived_files_leave_space_to_repack` is the expected failure. Not tried: a recall share that
+  shrinks by the headroom, which would not help with the pins that were granted before the large file was written.
 - For a file above 33%: the selected node was already full when it began to keep the headroom, and the others have
-  filled too.
+  filled too. `test_buffer_that_fills_without_any_drive_leaves_space_to_repack_files_of_half_a_node` is the expected failure.

@@ -156,6 +156,7 @@ def test_recall_that_lacks_space_does_not_delay_the_rewrite_of_its_file(cluster)
     copy = get_copies(cluster, "/damaged/0")[0]
     assert copy.tape == get_copies(cluster, "/data/0")[0].tape
     pin_recall_share(cluster)
+    cluster.wait_until_staged(cluster.stage(["/pinned/0"]))  # The next request is not the first pin of its owner.
     cluster.run_fta("tape", "enable", other_tape)
     flip_bit(cluster, copy.tape, copy.position + copy.length // 2)
     cluster.stage(["/damaged/0"])
@@ -170,6 +171,29 @@ def test_large_unarchived_file_leaves_space_to_repack(cluster):
     assert len(list_used_tapes(cluster)) == 1
     set_library_up(cluster, 1, False)
     cluster.write_file("/unarchived", bytes(600_000))
+    with known_bugs.check_promise():
+        check_reclaim(cluster, contents, ["/data/0"], 10)
+
+
+@known_bugs.expect_failure("X81: a file is not repacked while pins and unarchived files fill every node")
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2, drives=2)
+def test_pins_and_unarchived_files_leave_space_to_repack(cluster):
+    contents = write_single_copy_files(cluster, 200_000)
+    assert len(list_used_tapes(cluster)) == 1
+    pin_recall_share(cluster)
+    assert len(cluster.fill_buffer(bytes(50_000))) >= 11  # With at least 280 kB of pins, no node has 200 kB left.
+    set_library_up(cluster, 0, True)
+    with known_bugs.check_promise():
+        check_reclaim(cluster, contents, ["/data/0"], 10)
+
+
+@known_bugs.expect_failure("X81: a file above 33% of a node is not repacked if the buffer filled before its headroom")
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2, drives=2)
+def test_buffer_that_fills_without_any_drive_leaves_space_to_repack_files_of_half_a_node(cluster):
+    contents = write_single_copy_files(cluster, 500_000)
+    assert len(list_used_tapes(cluster)) == 1
+    cluster.fill_buffer(bytes(50_000))
+    set_library_up(cluster, 0, True)
     with known_bugs.check_promise():
         check_reclaim(cluster, contents, ["/data/0"], 10)
 
