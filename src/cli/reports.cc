@@ -119,7 +119,7 @@ Status list_nodes(const Session& session) {
   for (const catalog::NodeInfo& node : list.nodes) {
     if (node.is_removed) continue;
     const char* state = !node.is_alive                                ? "dead"
-                        : !node.is_ready                              ? "starting"
+                        : node.role == Role::buffer && !node.is_ready ? "starting"
                         : node.is_draining                            ? (node.is_drained ? "drained" : "draining")
                         : node.incarnation == list.leader_incarnation ? "leader"
                                                                       : "up";

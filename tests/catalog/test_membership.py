@@ -61,3 +61,17 @@ def test_idle_polls_wake_nobody(catalog):
     catalog.archive()
     poll()
     assert get_topics(catalog, poll) == set()
+
+
+def test_replicas_of_a_buffer_node_do_not_count_while_its_name_has_another_role(catalog):
+    def count_available_replicas():
+        return catalog.get_value("SELECT count(*) FROM located_replicas WHERE is_available")
+
+    catalog.put("/file")
+    for _ in range(2):
+        catalog.query("DELETE FROM repair_cursors")
+        node = catalog.register("buffer-1", "scheduler")
+        assert count_available_replicas() == 1
+        assert catalog.query("SELECT node_id FROM repair_cursors") == [(node["node_id"],)]
+    catalog.require("mark_node_ready", incarnation=catalog.register("buffer-1", "buffer")["incarnation"])
+    assert count_available_replicas() == 2

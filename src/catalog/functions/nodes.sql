@@ -46,6 +46,7 @@ DECLARE
   previous nodes;
   ended incarnations;
   started incarnations;
+  has_replicas boolean;
 BEGIN
   PERFORM pg_advisory_xact_lock(node_name_lock_class, hashtext(request->>'name'));  -- A new node has no row to lock.
   SELECT * INTO previous FROM nodes WHERE name = request->>'name' FOR UPDATE;
@@ -60,13 +61,15 @@ BEGIN
   ON CONFLICT DO NOTHING RETURNING * INTO started;
   IF FOUND THEN
     PERFORM revoke_node_work(previous);
-    -- Its replicas stop counting now, and a node that keeps restarting is never expired.
-    IF previous.role = 'buffer' THEN PERFORM start_repair(previous.node_id); END IF;
+    -- Its replicas stop counting now, and a node that keeps restarting is never expired. Under another role, no
+    -- process serves them, so the node does not become ready.
+    has_replicas := EXISTS (SELECT FROM replicas WHERE node_id = previous.node_id);
+    IF previous.role = 'buffer' OR has_replicas THEN PERFORM start_repair(previous.node_id); END IF;
     UPDATE drives SET sequence_number = 0, loaded_tape_id = NULL, activity = 'idle', is_faulty = false
     WHERE node_id = previous.node_id;
     INSERT INTO nodes (name, role, url, failure_domain, incarnation, is_alive, is_ready)
     VALUES (request->>'name', request->>'role', request->>'url', request->>'failure_domain', started.incarnation, true,
-            request->>'role' <> 'buffer')
+            request->>'role' <> 'buffer' AND NOT has_replicas)
     ON CONFLICT (name) DO UPDATE
     SET (role, url, failure_domain, incarnation, is_alive, is_ready, is_removed) =
         (excluded.role, excluded.url, excluded.failure_domain, excluded.incarnation, true, excluded.is_ready, false)
