@@ -72,3 +72,16 @@ def test_recall_explanations(catalog, mount_kind, expected_code):
     assert get_wait_codes(catalog, "/a") == [expected_code]
     catalog.require("apply_decisions", term=catalog.term, blocked_users=["user"])
     assert get_wait_codes(catalog, "/a") == ["user_blocked"]
+
+
+def test_total_capacity_of_the_tapes_is_limited(catalog):
+    def add_tapes(tape_count):
+        return catalog.call("add_blank_tapes", identity=catalog.create_identity(), library="L0", tape_count=tape_count,
+                            capacity_bytes=10**15)
+
+    assert len(add_tapes(3000)) == 3000
+    assert "4 EB" in str(add_tapes(1000))
+    assert "4 EB" in str(catalog.call(
+        "register_drives", incarnation=catalog.register("tape-2", "tape")["incarnation"], library="L2",
+        failure_domain="L2", pool="pool-2", tape_count=10_000, tape_capacity_bytes=10**15, drive_names=["drive-2"]))
+    assert catalog.get_value("SELECT count(*) FROM tapes") == 3006

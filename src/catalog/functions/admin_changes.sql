@@ -135,7 +135,7 @@ BEGIN
          THEN make_error('invalid_argument', format('tape_count is %s; expected 1 to %s', tape_count, max_tape_count))
          WHEN coalesce(capacity, 0) NOT BETWEEN min_capacity_bytes AND 1e15
          THEN make_error('invalid_argument', format('capacity_bytes is %s; expected 10 kB to 1 PB', capacity)) END,
-    check_tape_placement(pool, library.failure_domain));
+    check_total_capacity(tape_count, capacity), check_tape_placement(pool, library.failure_domain));
   IF outcome IS NOT NULL THEN RETURN outcome; END IF;
   PERFORM add_tapes(library, pool, tape_count, capacity);
   RETURN to_jsonb(ARRAY(

@@ -1,5 +1,17 @@
 -- The operations of tape_operations.h on drives, mounts and whole tapes.
 
+-- Returns the error if new tapes would let a sum of capacities overflow 64 bits.
+-- Precondition: the cluster's row is locked.
+CREATE FUNCTION check_total_capacity(tape_count int, tape_capacity_bytes bigint) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  total_bytes numeric := tape_count::numeric * tape_capacity_bytes
+                         + (SELECT coalesce(sum(capacity_bytes), 0) FROM tapes);
+BEGIN
+  RETURN CASE WHEN total_bytes > 4e18 THEN make_error('invalid_argument', format(
+    'all tapes together would have %s bytes; expected at most 4 EB', total_bytes)) END;
+END $$;
+
 CREATE FUNCTION add_tapes(library libraries, pool int, tape_count int, capacity_bytes bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -20,8 +32,9 @@ DECLARE
 BEGIN
   IF (request->>'tape_count')::int > 0 AND NOT EXISTS (SELECT FROM libraries WHERE name = request->>'library') THEN
     PERFORM FROM cluster FOR UPDATE;
-    refusal := check_tape_placement((SELECT pool_id FROM pools WHERE name = request->>'pool'),
-                                    request->>'failure_domain');
+    refusal := coalesce(
+      check_tape_placement((SELECT pool_id FROM pools WHERE name = request->>'pool'), request->>'failure_domain'),
+      check_total_capacity((request->>'tape_count')::int, (request->>'tape_capacity_bytes')::bigint));
     IF refusal IS NOT NULL THEN RETURN refusal; END IF;
   END IF;
   node := (SELECT node_id FROM nodes WHERE incarnation = (request->>'incarnation')::bigint FOR UPDATE);
