@@ -27,6 +27,10 @@ failure too, and refuses the DELETE itself until the record commits. Test:
 correctly signed token that expired within the last hour now suffices for the record. Test:
 `test_rclone_cleanup_after_its_token_expired_keeps_the_file`.
 
+It also suspected that rclone deletes the new version if the 201 is lost, which a relay confirmed. The upload's record now lasts
+until rclone's PROPFIND of the file, which follows each upload that it saw succeed. Cost: a batched commit for each of its
+PROPFINDs of a file. Test: `test_rclone_cleanup_after_a_lost_response_keeps_the_file`.
+
 **Still open.** gfal2, and an upload of rclone whose failure is unknown to both the catalog and the gateway that gets the DELETE:
 it reached no gateway, or one that cannot verify its token, or one that cannot reach the catalog and then restarts or is
 bypassed. That DELETE equals a deliberate one.

@@ -35,7 +35,7 @@ only for one that is 30 minutes late, so that a read's record cannot expire whil
 | Case | Cause | Fix and cost |
 |---|---|---|
 | The connection is lost in the last megabytes | A successful write to the socket closed the record | A complete download counts as cut at its end. For an hour after it, that user's unconditional resume of another version within the last 64 MiB gets 412, also if it belongs to a new download. One catalog row for each download, and no additional commit |
-| rclone repeats its ranges after a gateway's crash | The rule for repeats ignored open records | It reads them, for 15 minutes. That long, rclone cannot download a new version of the same size in parallel ranges after a cut; after a complete download, for a minute |
+| rclone repeats its ranges after a gateway's crash | The rule for repeats ignored open records | It reads them, for 15 minutes. That long, rclone cannot download a new version of the same size in parallel ranges after a cut. The ranges of a complete download are refused only for a minute after a refused resume, which costs a second catalog call for each of its ranges |
 | The file is replaced between rclone's listing and its parallel ranges | rclone trusts the listed size, and ignores `ETag` and the size in `Content-Range` | Still open: each request equals a new reader's |
 
 Tests: `test_complete_read_restricts_only_its_unconditional_resume`, `test_rclone_does_not_repeat_its_range_after_a_gateway_crash`

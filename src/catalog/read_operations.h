@@ -30,7 +30,8 @@ struct RecordCutRead {
 struct CheckResumedRead {
   FTA_OPERATION(check_resumed_read, batched, Empty)
   RequestedRange range;
-  // Also refuses a recent cut range itself if it names its end, which derives from the other file's size.
+  // Also refuses a range of the other file itself, whose end derives from that file's size: while its OpenTransfer
+  // lasts, or for a minute after a refused resume, which the caller records as a cut at the resume's start.
   bool refuses_repeat = false;
   FTA_FIELDS(CheckResumedRead, range, refuses_repeat)
 };

@@ -82,8 +82,16 @@ Status check_resume(const Call& call, const catalog::Entry& entry) {
   // As requested, because the present file can be shorter.
   const auto ranges = FTA_TRY(parse_byte_ranges(call.get_header("Range"), std::numeric_limits<int64_t>::max()));
   if (!ranges || ranges->size() != 1) return {};
-  const catalog::CheckResumedRead check{describe_range(call, entry, ranges->front()), call.repeats_cut_ranges()};
-  if (check.range.start_offset > 0 || check.refuses_repeat) FTA_TRY(call.gateway.get_catalog().call(check));
+  catalog::Catalog& catalog = call.gateway.get_catalog();
+  const catalog::RequestedRange range = describe_range(call, entry, ranges->front());
+  if (range.start_offset > 0) {
+    const auto outcome = catalog.call(catalog::CheckResumedRead{range});
+    if (!outcome && outcome.error().code == ErrorCode::precondition_failed && call.repeats_cut_ranges()) {
+      FTA_TRY(catalog.call(catalog::RecordCutRead{range, range.start_offset}));
+    }
+    if (!outcome) return tl::unexpected(outcome.error());
+  }
+  if (call.repeats_cut_ranges()) FTA_TRY(catalog.call(catalog::CheckResumedRead{range, /*refuses_repeat=*/true}));
   return {};
 }
 

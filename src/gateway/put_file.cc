@@ -328,16 +328,26 @@ void record_unauthenticated_upload(Gateway& gateway, http::Exchange& exchange, c
   if (needs_failure_record(call)) record_failure(call, /*waits_for_catalog=*/!error.is_retryable());
 }
 
+Status confirm_upload_receipt(const Call& call, const catalog::Entry& entry) {
+  if (entry.is_directory || !needs_failure_record(call)) return {};
+  FTA_TRY(
+      call.gateway.get_catalog().call(catalog::CloseTransfer{{{call.principal.subject, call.path, entry.file_id}}}));
+  return {};
+}
+
 Status handle_put(const Call& call) {
   std::optional<TransferRecord> record;
   if (needs_failure_record(call))
     record.emplace(call.gateway, catalog::OpenTransfer{{call.principal.subject, call.path}});
   const auto outcome = receive_file(call, record);
-  if (!outcome && record) {
+  if (record) {
     record->skip_close();
-    record_failure(call, /*waits_for_catalog=*/true);
+    if (outcome) {  // The response can be lost, so the record lasts until confirm_upload_receipt.
+      call.gateway.record_or_retry(catalog::OpenTransfer{{call.principal.subject, call.path, outcome->file_id}});
+    } else {
+      record_failure(call, /*waits_for_catalog=*/true);
+    }
   }
-  record.reset();  // Before the response, after which the client can mean to delete the file.
   if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));
   return call.exchange.send_response(
       {201, {{"ETag", http::format_etag(outcome->file_id)}, {"Digest", http::format_digest(outcome->adler32)}}});

@@ -35,6 +35,10 @@ int get_upload_status(const Error& error);
 // token has just expired, or the list of revocations could not be loaded.
 void record_unauthenticated_upload(Gateway& gateway, http::Exchange& exchange, const Error& error);
 
+// For PROPFIND, which rclone sends after a successful upload, but not before the DELETE that follows a failed one.
+// Allows it to delete the file that it has uploaded.
+Status confirm_upload_receipt(const Call& call, const catalog::Entry& entry);
+
 Status handle_put(const Call& call);
 
 }  // namespace fta::gateway

@@ -5,6 +5,7 @@
 #include "common/fault_point.h"
 #include "gateway/multistatus.h"
 #include "gateway/paths.h"
+#include "gateway/put_file.h"
 
 namespace fta::gateway {
 namespace {
@@ -80,6 +81,7 @@ Status handle_propfind(const Call& call) {
   }
   FTA_TRY(check_propfind_body(FTA_TRY(call.exchange.read_body(kMaxBodyBytes))));
   const catalog::Entry entry = FTA_TRY(call.look_up_visible_entry());
+  FTA_TRY(confirm_upload_receipt(call, entry));
   std::optional<Quota> quota;
   if (entry.is_directory && depth == "0") {
     quota =

@@ -57,7 +57,8 @@ def test_rclone_cleanup_after_an_upload_during_a_catalog_outage_keeps_the_file(c
     assert status == {412} and wait_until(lambda: cluster.get("/file")).content == b"previous"
     wait_until(lambda: cluster.query_catalog("SELECT 1 FROM failed_replacements"))
     wait_until(lambda: cluster.put("/file", b"next", **options))
-    wait_until(lambda: cluster.delete("/file", **options).status_code in (204, 404))
+    wait_until(lambda: cluster.request("PROPFIND", "/file", **options).status_code == 404
+               or cluster.delete("/file", **options))
 
 
 def test_rclone_cleanup_after_its_token_expired_keeps_the_file(shared_cluster, directory):
@@ -72,20 +73,35 @@ def test_rclone_cleanup_after_its_token_expired_keeps_the_file(shared_cluster, d
     assert cluster.read_file(directory) == b"previous"
 
 
+def drop_upload(request):
+    if request.command == "PUT":
+        raise ConnectionError
+
+
+def fail_upload(cluster, path, tmp_path, **hooks):
+    """Lets rclone replace b"previous" with b"new" through a relay with `hooks`, once."""
+    cluster.write_file(path, b"previous")
+    (tmp_path / "file").write_bytes(b"new")
+    with serve_relay(cluster, **hooks) as url:
+        assert run_client(cluster, "rclone", "copyto", f"--webdav-url={url}", "--retries=1", "--low-level-retries=1",
+                          tmp_path / "file", f":webdav:{path}", check=False).returncode
+
+
+def test_rclone_cleanup_after_a_lost_response_keeps_the_file(shared_cluster, directory, tmp_path):
+    fail_upload(shared_cluster, f"{directory}/file", tmp_path, after_response=drop_upload)
+    assert shared_cluster.read_file(f"{directory}/file") == b"new"
+    run_client(shared_cluster, "rclone", "deletefile", f":webdav:{directory}/file")
+    # This delete follows only a listing of the directory.
+    run_client(shared_cluster, "rclone", "copy", tmp_path, f":webdav:{directory}")
+    run_client(shared_cluster, "rclone", "delete", f":webdav:{directory}")
+    assert shared_cluster.get(f"{directory}/file").status_code == 404
+
+
 @known_bugs.expect_failure("X9: rclone deletes the previous version after an upload that reached no gateway")
 def test_rclone_cleanup_after_a_lost_upload_keeps_the_file(shared_cluster, directory, tmp_path):
-    def drop_upload(request):
-        if request.command == "PUT":
-            raise ConnectionError
-
-    path = f"{directory}/file"
-    shared_cluster.write_file(path, b"previous")
-    (tmp_path / "file").write_bytes(b"new")
-    with serve_relay(shared_cluster, drop_upload) as url:
-        assert run_client(shared_cluster, "rclone", "copyto", f"--webdav-url={url}", "--retries=1",
-                          "--low-level-retries=1", tmp_path / "file", f":webdav:{path}", check=False).returncode
+    fail_upload(shared_cluster, f"{directory}/file", tmp_path, after_head=drop_upload)
     with known_bugs.check_promise():
-        assert shared_cluster.read_file(path) == b"previous"
+        assert shared_cluster.read_file(f"{directory}/file") == b"previous"
 
 
 RECURSIVE_COMMANDS = pytest.mark.parametrize("command", [("gfal-copy", "-r"), ("davix-get", "-r", "2")],

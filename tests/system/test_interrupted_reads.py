@@ -117,6 +117,24 @@ def test_rclone_does_not_repeat_its_range_after_a_gateway_crash(shared_cluster, 
     check_problem(cluster.get(directory, headers=headers), 412, "replaced")
 
 
+def test_rclone_repeats_a_complete_range_unless_its_resume_was_refused(shared_cluster, directory):
+    def read_range(text):
+        return shared_cluster.get(directory, headers={"User-Agent": "rclone/v1.60.1", "Range": f"bytes={text}"})
+
+    def wait_until_closed():
+        wait_until(lambda: not shared_cluster.query_catalog(
+            "SELECT 1 FROM open_transfers WHERE file_id = (resolve_path(%s)).entry_id", directory))
+
+    for content in (b"old file", b"new file"):
+        shared_cluster.write_file(directory, content)
+        assert read_range("0-3").content + read_range("4-7").content == content
+        wait_until_closed()
+    shared_cluster.write_file(directory, b"a larger file")
+    for text in ("6-7", "4-7", "0-3"):
+        check_problem(read_range(text), 412, "replaced")
+    assert read_range("0-5").content + read_range("6-12").content == b"a larger file"
+
+
 def test_complete_read_restricts_only_its_unconditional_resume(shared_cluster, directory):
     """The gateway cannot tell whether the client has received the bytes."""
     def read_range(text, **headers):

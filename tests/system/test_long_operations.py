@@ -61,6 +61,8 @@ def test_recorded_transfer_outlasts_a_catalog_outage(cluster, method):
     with concurrent.futures.ThreadPoolExecutor() as pool:
         if method == "PUT":
             cluster.write_file("/file", pace_chunks([chunk] * chunk_count), headers=headers)
+            wait_until(lambda: cluster.request("PROPFIND", "/file", headers=headers)
+                       and cluster.query_catalog(count_records) == [(0,)])
         else:
             wait_until(lambda: cluster.put("/file", chunk * chunk_count))
             response = cluster.get("/file", headers=headers, stream=True)

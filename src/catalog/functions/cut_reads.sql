@@ -35,6 +35,7 @@ DECLARE
   repeat_window_s CONSTANT float8 := 60;  -- Short, because a new download can have the same ranges.
   key uuid := get_reader_key(request->'range');
   resume_offset bigint := request#>>'{range,start_offset}';
+  has_refused_resume boolean;
 BEGIN
   PERFORM FROM (SELECT reader_key, file_id, end_offset, uptime_s, cut_offset max_offset,
                        greatest(start_offset, cut_offset - max_unreceived_bytes) min_offset FROM cut_reads
@@ -45,11 +46,14 @@ BEGIN
         AND resume_offset > min_offset AND resume_offset <= max_offset
         AND (request#>>'{range,end_offset}')::bigint IN (end_offset, open_end_offset);
   IF NOT FOUND AND (request->'refuses_repeat')::boolean THEN
-    PERFORM FROM (SELECT reader_key, file_id, start_offset, end_offset, uptime_s + repeat_window_s end_s FROM cut_reads
+    has_refused_resume := EXISTS (
+      SELECT FROM cut_reads WHERE reader_key = key AND cut_offset = start_offset
+                                  AND bypass_index(uptime_s) >= get_service_time() - repeat_window_s);
+    PERFORM FROM (SELECT reader_key, file_id, start_offset, end_offset FROM cut_reads WHERE has_refused_resume
                   UNION ALL
-                  SELECT reader_key, file_id, start_offset, end_offset, uptime_s + get_open_transfer_window_s()
-                  FROM open_transfers) reads
-    WHERE reader_key = key AND file_id <> (request#>>'{range,file_id}')::bigint AND end_s >= get_service_time()
+                  SELECT reader_key, file_id, start_offset, end_offset FROM open_transfers
+                  WHERE bypass_index(uptime_s) >= get_service_time() - get_open_transfer_window_s()) reads
+    WHERE reader_key = key AND file_id <> (request#>>'{range,file_id}')::bigint
           AND start_offset = resume_offset AND end_offset = (request#>>'{range,end_offset}')::bigint;
   END IF;
   IF NOT FOUND THEN RETURN '{}'; END IF;

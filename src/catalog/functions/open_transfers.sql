@@ -1,4 +1,5 @@
--- See transfer_operations.h.
+-- See transfer_operations.h. An upload's record has a file id once the upload has committed. It then replaces the
+-- earlier records, and a close with a file id removes only that one.
 
 CREATE FUNCTION open_transfer(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -7,6 +8,9 @@ DECLARE
 BEGIN
   DELETE FROM open_transfers WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM open_transfers WHERE uptime_s < cutoff_s LIMIT row_limit FOR UPDATE SKIP LOCKED));
+  IF request->>'read_id' = '' AND (request#>>'{range,file_id}')::bigint <> 0 THEN
+    PERFORM close_transfer(jsonb_build_object('transfer', request #- '{range,file_id}'));
+  END IF;
   INSERT INTO open_transfers
   SELECT get_reader_key(request->'range'), request->>'read_id', coalesce(file_id, 0), start_offset, end_offset,
          get_service_time()
@@ -15,10 +19,13 @@ BEGIN
 END $$;
 
 CREATE FUNCTION close_transfer(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE key uuid := get_reader_key(request#>'{transfer,range}');
+DECLARE
+  key uuid := get_reader_key(request#>'{transfer,range}');
+  id bigint := coalesce((request#>>'{transfer,range,file_id}')::bigint, 0);
 BEGIN
   DELETE FROM open_transfers WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM open_transfers
-    WHERE reader_key = key AND read_id = request#>>'{transfer,read_id}' FOR UPDATE SKIP LOCKED));
+    WHERE reader_key = key AND read_id = request#>>'{transfer,read_id}' AND id IN (0, file_id)
+    FOR UPDATE SKIP LOCKED));
   RETURN '{}';
 END $$;
