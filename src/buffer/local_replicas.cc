@@ -47,6 +47,23 @@ class AbandonPoller {
   int64_t unpolled_bytes_ = 0;
 };
 
+// Holds no reference, and reports no suspect: the file is still being written.
+class PartialReader final : public ReplicaReader {
+ public:
+  PartialReader(HangDetector& hang_detector, ReplicaFileReader file)
+      : hang_detector_(hang_detector), file_(std::move(file)) {}
+
+  ~PartialReader() override { close_file(hang_detector_, file_); }
+
+  Result<std::string_view> read() override {
+    return hang_detector_.watch_operation([&] { return file_->read(); });
+  }
+
+ private:
+  HangDetector& hang_detector_;
+  std::optional<ReplicaFileReader> file_;
+};
+
 }  // namespace
 
 // Before it refuses, applies the notices that the catalog already holds: they can make replicas evictable.
@@ -155,7 +172,10 @@ class LocalReplicas::Reader final : public ReplicaReader {
   Status open() {
     file_ = FTA_TRY(
         local_.open_file(request_.replica_id, request_.file).or_else([&](const Error&) { request_verification(); }));
-    return file_->set_range(request_.offset, request_.length, local_.count_read(request_));
+    const bool is_reused = local_.count_read(request_);
+    // For direct I/O it opens the file again.
+    return local_.hang_detector.watch_operation(
+        [&] { return file_->set_range(request_.offset, request_.length, is_reused); });
   }
 
   Result<std::string_view> read() override {
@@ -208,7 +228,7 @@ Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_partial_reader(const 
   ReplicaFileReader file = FTA_TRY(hang_detector.watch_operation([&] { return store.open_partial_file(key); }));
   const int64_t offset = std::min(request.offset, file.get_record().size);
   FTA_TRY(file.set_range(offset, std::min(request.length, file.get_record().size - offset), /*is_reused=*/true));
-  return std::make_unique<ReplicaFileReader>(std::move(file));
+  return std::make_unique<PartialReader>(hang_detector, std::move(file));
 }
 
 Result<std::unique_ptr<ReplicaReader>> LocalReplicas::open_reader(const ReadRequest& request,

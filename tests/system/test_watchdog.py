@@ -1,7 +1,10 @@
 """A node that stops making progress logs its stacks and exits. One that only waits does not."""
 
+import concurrent.futures
+import contextlib
 import json
 import os
+import pathlib
 import re
 import socket
 import time
@@ -96,6 +99,45 @@ def test_request_in_a_hung_disk_loses_its_connection_and_has_no_effect(cluster, 
     wait_until(lambda: access_log.exists() and '"/file"' in access_log.read_text(), description="the request's end")
     assert cluster.read_file("/file") == b"old"
     assert not list_stalled_nodes(cluster)
+
+
+@pytest.mark.settings(idle_timeout_s=15, buffer_nodes=2)
+def test_hung_read_of_a_partial_replica_stops_no_node(cluster):
+    (cluster.get_data_directory("buffer-0") / "replicas/01/1-1.partial").write_bytes(bytes(1_000_000))
+    request = {"replica_id": 1, "file": {"file_id": 1}, "length": 1000, "is_partial": True}
+    options = {"endpoint": 0, "headers": {"FTA-Replica-Request": json.dumps(request)}, "timeout": 45,
+               "token": cluster.create_token("peer", "fta.internal")}
+    with cluster.arm_fault_point("disk.read_error", "pause", node_names=["buffer-0"]):
+        with pytest.raises(requests.ConnectionError, match="Connection aborted"):
+            cluster.get("/api/internal/replica", **options)
+        assert not list_stalled_nodes(cluster)
+        wait_until(lambda: cluster.list_alarm_sources("the buffer disk hangs") == {"buffer-0"})
+
+
+def is_file_open(pid, path):
+    for descriptor_path in pathlib.Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # It has just been closed.
+            if descriptor_path.samefile(path):
+                return True
+    return False
+
+
+@pytest.mark.settings(idle_timeout_s=15, buffer_nodes=2)
+def test_hung_open_for_direct_reads_stops_no_node(cluster):
+    cluster.run_fta("drive", "down", "--all")
+    cluster.write_file("/file", bytes(10_000_000))  # A read of this size opens the replica again, with O_DIRECT.
+    path, = cluster.get_data_directory("buffer-0").glob("replicas/??/*")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with cluster.arm_fault_point("disk.read_error", "pause", node_names=["buffer-0"]):  # Before the footer is read.
+            response = executor.submit(cluster.get, "/file", endpoint=0, timeout=45)
+            wait_until(lambda: is_file_open(cluster.get_node("buffer-0")["pid"], path))
+            path.unlink()
+            os.mkfifo(path)
+        with pytest.raises(requests.ConnectionError, match="Connection aborted"):
+            response.result()
+    assert not list_stalled_nodes(cluster)
+    wait_until(lambda: cluster.list_alarm_sources("the buffer disk hangs") == {"buffer-0"})
+    cluster.kill("buffer-0")  # Its thread is still inside the open.
 
 
 @pytest.mark.settings(mount_s=WATCHDOG_TIMEOUT_S + 3)
