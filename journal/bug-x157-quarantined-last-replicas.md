@@ -6,8 +6,8 @@
 
 **Cause.** The command quarantined every replica without a row, even one of a recorded file.
 
-**Fix.** Replicas of recorded files stay, and `resolve_unrecorded_replicas` adopts them at their node's start. The manual now says
-that `replace-disk` must be repeated, because the older catalog records the previous disks.
+**Fix.** Replicas of recorded files stay, and `resolve_unrecorded_replicas` adopts them at their node's start. `replace-disk` must be
+[repeated first](bug-x171-acceptance-ignores-disk-id.md), because the older catalog records the previous disks.
 
 **Cost.** An unrecorded replica of a file that is safe on tape is evicted, not quarantined.
 

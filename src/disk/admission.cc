@@ -116,8 +116,18 @@ Result<std::string> admit_disk(const Disk& disk, catalog::Catalog& catalog) {
 }
 
 Status check_disk_presence(const Disk& disk, const std::optional<std::string>& recorded_id) {
-  if (FTA_TRY(read_disk_id(disk)) || !(recorded_id || has_file(disk.usage_marker_path))) return {};
-  return make_missing_identity_error(disk);
+  const Result<std::string> replacement_id = read_file(disk.replacement_path);
+  if (const std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk))) {
+    return check_disk_id(disk, *disk_id, replacement_id, recorded_id);
+  }
+  if (replacement_id || recorded_id || has_file(disk.usage_marker_path)) return make_missing_identity_error(disk);
+  return {};
+}
+
+std::string describe_unavailable_disk(const Disk& disk, const Error& error) {
+  return fmt::format(
+      "the disk is unavailable: {}. Mount the disk, or run `fta cluster replace-disk {}` if it was replaced",
+      error.message, disk.owner.name);
 }
 
 Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks) {

@@ -12,9 +12,12 @@ namespace fta::disk {
 // the catalog.
 Result<std::string> admit_disk(const Disk& disk, catalog::Catalog& catalog);
 
-// Fails if the directory is another owner's, or has no identity although the owner has had one. `recorded_id` is the
-// catalog's.
+// Fails if the directory is another owner's, has no identity although the owner has had one, or has an identity that
+// admit_disk would refuse. `recorded_id` is the catalog's.
 Status check_disk_presence(const Disk& disk, const std::optional<std::string>& recorded_id);
+
+// Returns `error`, of one of the functions above, with the remedies.
+std::string describe_unavailable_disk(const Disk& disk, const Error& error);
 
 // The operator's statement that the directory now at `disk.directory` is the disk, whatever data it
 // lacks. Creates the directory, deletes no data, and needs no catalog. Fails if the directory is another owner's.

@@ -50,9 +50,7 @@ File wait_for_disk(const Disk& disk, const ClusterConfig& config, const NodeConf
       status = remove_file(alarm_path);
     } else {
       if (identity_file.error().code == ErrorCode::halted) catalog::exit_with_alarm(identity_file.error());
-      const std::string alarm = fmt::format(
-          "the disk is unavailable: {}. Mount the disk, or run `fta cluster replace-disk {}` if it was replaced",
-          identity_file.error().message, disk.owner.name);
+      const std::string alarm = describe_unavailable_disk(disk, identity_file.error());
       if (std::exchange(logged_alarm, alarm) != alarm) spdlog::error("{}", alarm);
       status = raise_alarm(disk, alarm, catalog, std::move(alarm_file));
     }

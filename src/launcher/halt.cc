@@ -34,12 +34,16 @@ class Acceptance {
       : host_(host), connection_(connection), quarantine_{is_dry_run} {}
 
   Status quarantine_unrecorded_data() {
-    // The data of an unmounted disk would escape the quarantine, and another owner's must not be changed.
+    // The data of an unmounted disk would escape the quarantine, and another owner's must not be changed. The copies
+    // that a replaced disk lacks would count as lost.
     for (const disk::Disk& disk : host_.list_disks()) {
       const std::string recorded_id =
           FTA_TRY(run_query(connection_, "SELECT coalesce(min(disk_id), '') FROM disks WHERE kind = $1 AND name = $2",
                             {get_name(disk.owner.kind), disk.owner.name.c_str()}));
-      FTA_TRY(disk::check_disk_presence(disk, recorded_id.empty() ? std::nullopt : std::optional(recorded_id)));
+      const Status presence =
+          disk::check_disk_presence(disk, recorded_id.empty() ? std::nullopt : std::optional(recorded_id));
+      if (!presence)
+        return make_error(presence.error().code, "{}", disk::describe_unavailable_disk(disk, presence.error()));
     }
     int64_t seen_incarnation = 0;
     for (const NodeStatus& node : host_.get_status().nodes) {

@@ -140,9 +140,9 @@ def test_file_whose_replicas_were_all_replaced_later_stays(cluster):
         cluster.start(name)
         wait_until(lambda: list_replica_ids() - previous_ids, description="the repair")
     restore_backup(cluster)
-    cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
     for name in cluster.get_node_names("buffer"):
         cluster.run_fta("cluster", "replace-disk", name)
+    cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
     cluster.up().run_fta("drive", "up", "--all")
     cluster.wait_until_archived(list(contents))
     check_files(cluster, contents)
@@ -171,6 +171,23 @@ def test_acceptance_needs_every_disk_that_the_catalog_records(cluster):
         with unmount(cluster.directory, name, has_mount_point=True):
             result = cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog", check=False)
         assert result.returncode != 0 and f"{name} has no" in result.stderr
+
+
+@pytest.mark.settings(tape_copies=1, libraries=1)
+def test_acceptance_refuses_a_disk_that_has_been_replaced(cluster):
+    library_directory, = cluster.library_directories
+    cluster.down()
+    previous_directory = library_directory.rename(cluster.directory / "previous")
+    cluster.run_fta("cluster", "replace-disk", "library-0")
+    cluster.up().evict(list(contents := write_files(cluster, "/older", 1)))
+    end_backup(cluster)
+    restore_backup(cluster)
+    with unmount(cluster.directory, "library-0", has_mount_point=False):
+        previous_directory.rename(library_directory)
+        result = cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog", check=False)
+    cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
+    check_files(cluster.up(), contents)
+    assert result.returncode != 0 and "the catalog records" in result.stderr and "replace-disk" in result.stderr
 
 
 @pytest.mark.settings(heartbeat_interval_s=5, lease_timeout_s=30)
