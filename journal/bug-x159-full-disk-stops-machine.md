@@ -7,7 +7,7 @@
 **Cause.** The node exited at its first write. The fix of X98 skipped only nodes on read-only file systems.
 
 **Fix.** The launcher allocates 64 KiB in an unnamed file in the node's directory, and skips the node after a disk error.
-`cluster status` shows the error. The probe does not detect a disk that fails only at `fsync`, and needs `O_TMPFILE`.
+`cluster status` shows the error. The probe needs `O_TMPFILE`. [X172](bug-x172-failed-sync-stops-machine.md) covers `fsync`.
 
 **Cost.** One probe for each stopped node in `up` and `cluster status`.
 

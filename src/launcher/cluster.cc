@@ -73,7 +73,7 @@ Result<ClusterStatus> get_cluster_status(const std::filesystem::path& directory)
   for (NodeStatus& node : host.get_status().nodes) {
     const auto state = states.find(node.name);
     node.is_leader = state == states.end() ? node.pid != 0 && node.name == scheduler_name : state->second.is_primary;
-    node.detail = node.pid == 0 && !host.is_blocked_by_disk(node) ? "" : host.read_disk_alarm(node.name);
+    node.detail = host.read_current_disk_alarm(node);
     if (state != states.end()) node.detail = describe_member(node.name, states);
   }
   for (const NodeConfig& member : select_nodes(host.get_config().nodes, Role::catalog)) {

@@ -27,21 +27,28 @@ Result<std::string> find_sibling_program(const std::string& name) {
   return find_program(own_path.parent_path() / name);
 }
 
+constexpr std::string_view kDiskFaultPrefix = "not started, because";
+
 // Returns why the disk of a stopped `node` cannot store the files that the node writes at its start, or "". Errors that
-// are not the disk's, such as EACCES, are left to the node.
-std::string find_disk_fault(const NodeStatus& node) {
+// are not the disk's, such as EACCES, are left to the node. A sync can be slow, and never returns on a hung disk.
+std::string find_disk_fault(const NodeStatus& node, bool should_sync) {
   if (node.pid != 0 || node.role == Role::buffer || node.role == Role::backup) return "";
   constexpr size_t kProbeBytes = 65'536;
   std::filesystem::path directory = node.data_directory;
   while (::access(directory.c_str(), F_OK) != 0 && errno == ENOENT && directory.has_relative_path()) {
     directory = directory.parent_path();
   }
-  if (disk::is_read_only(directory)) return "is read-only";
+  if (disk::is_read_only(directory)) return fmt::format("{} {} is read-only", kDiskFaultPrefix, node.data_directory);
   const int descriptor = ::open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
-  const int error_number = descriptor < 0 ? errno : ::posix_fallocate(descriptor, 0, kProbeBytes);
+  int error_number = descriptor < 0 ? errno : ::posix_fallocate(descriptor, 0, kProbeBytes);
+  if (error_number == 0 && should_sync) {
+    const std::string data(kProbeBytes, 'x');
+    if (::write(descriptor, data.data(), data.size()) < 0 || ::fsync(descriptor) != 0) error_number = errno;
+  }
   if (descriptor >= 0) ::close(descriptor);
   if (error_number != ENOSPC && error_number != EDQUOT && error_number != EIO && error_number != EUCLEAN) return "";
-  return "is not writable: " + std::generic_category().message(error_number);
+  return fmt::format("{} {} is not writable: {}", kDiskFaultPrefix, node.data_directory,
+                     std::generic_category().message(error_number));
 }
 
 }  // namespace
@@ -150,14 +157,24 @@ std::vector<disk::Disk> Host::list_disks() const {
   return disks;
 }
 
-bool Host::is_blocked_by_disk(const NodeStatus& node) const { return !find_disk_fault(node).empty(); }
+bool Host::is_blocked_by_disk(const NodeStatus& node) const {
+  return !find_disk_fault(node, /*should_sync=*/false).empty();
+}
+
+bool Host::record_sync_fault(const NodeStatus& node) const {
+  const std::string fault = find_disk_fault(node, /*should_sync=*/true);
+  return !fault.empty() && replace_file(disk::get_alarm_path(directory_, node.name), fault);
+}
 
 std::string Host::read_disk_alarm(const std::string& node_name) const {
   const auto node = std::ranges::find(status_.nodes, node_name, &NodeStatus::name);
-  if (const std::string fault = node == status_.nodes.end() ? "" : find_disk_fault(*node); !fault.empty()) {
-    return fmt::format("not started, because {} {}", node->data_directory, fault);
-  }
-  return read_file(disk::get_alarm_path(directory_, node_name)).value_or("");
+  const std::string fault = node == status_.nodes.end() ? "" : find_disk_fault(*node, /*should_sync=*/false);
+  return fault.empty() ? read_file(disk::get_alarm_path(directory_, node_name)).value_or("") : fault;
+}
+
+std::string Host::read_current_disk_alarm(const NodeStatus& node) const {
+  const std::string alarm = read_disk_alarm(node.name);
+  return node.pid != 0 || alarm.starts_with(kDiskFaultPrefix) ? alarm : "";
 }
 
 Status Host::clear_disk_alarm(const std::string& node_name) const {

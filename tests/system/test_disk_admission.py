@@ -1,6 +1,7 @@
 """Disks that are at their paths, but must not be used."""
 
 import json
+import os
 import shlex
 import subprocess
 
@@ -11,6 +12,27 @@ from test_disk_identity import get_disk_alarms, replace_disk, unmount, wait_for_
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 
+# Makes each sync fail below the path in the macro DIRECTORY.
+FAILING_SYNC_SOURCE = r"""
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int fsync(int descriptor) {
+  char link[64], path[4096] = "";
+  sprintf(link, "/proc/self/fd/%d", descriptor);
+  if (readlink(link, path, sizeof path - 1) > 0 && strncmp(path, DIRECTORY, strlen(DIRECTORY)) == 0) {
+    errno = EIO;
+    return -1;
+  }
+  return syscall(SYS_fsync, descriptor);
+}
+
+int fdatasync(int descriptor) { return fsync(descriptor); }
+"""
+
 
 def test_previous_disk_is_refused_while_its_replacement_is_pending(cluster):
     cluster.down()
@@ -20,6 +42,22 @@ def test_previous_disk_is_refused_while_its_replacement_is_pending(cluster):
     replace_disk(cluster, "library-0")
     wait_for_disk_alarms(cluster.up("--wait"))
     assert not list(cluster.directory.glob("*.disk-replacement"))
+
+
+@pytest.mark.settings(catalog_members=3)
+def test_disk_that_fails_only_at_a_sync_keeps_only_its_member_down(cluster, tmp_path):
+    name = "catalog-2"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "sync.so", "-xc", "-",
+                    f'-DDIRECTORY="{cluster.get_data_directory(name)}/"'],
+                   input=FAILING_SYNC_SOURCE, text=True, check=True)
+    environment = os.environ | {"LD_PRELOAD": str(tmp_path / "sync.so"),
+                                "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    cluster.kill(name, "scheduler-1")
+    for command in ("up", "status"):
+        nodes = cluster.run_fta_json("cluster", command, env=environment)["nodes"]
+        assert [(node["name"], "Input/output" in node["detail"]) for node in nodes if not node["pid"]] == [(name, True)]
+    cluster.write_file("/file", b"content")
+    assert cluster.up().get_node(name, True)["pid"]
 
 
 needs_mount_namespace = pytest.mark.skipif(
