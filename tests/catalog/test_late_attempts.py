@@ -30,8 +30,9 @@ HARMLESS_OPERATIONS = {
         abort_upload register_uploads replace_upload_replica evict_replicas poll_replica_notices publish_replica
         report_lost_replicas request_replica_eviction resolve_replicas mark_node_ready register_drives
         report_unreadable_replica""",
+    "names the incarnation that it replaces, and changes nothing once another has replaced that": "register_node",
     "can only stop or resume the work of processes, as a crash or a restart does": """
-        expire_node revive_node register_node halt_cluster""",
+        expire_node revive_node halt_cluster""",
 }
 
 
