@@ -33,5 +33,4 @@ other than a user's first must leave space for a file of its size on one node. R
 no query, but would limit a user to two files of 20 MB or one of 25 MB here. It serves as the fast path; closer to the
 limit the pins are added up by node. Above 1,000 pins the nodes' reports replace that sum, and can lag by a heartbeat.
 
-Still possible: a file that is larger than the pinned ones, and than a tenth of a node's share, waits for a release.
-Reserving space for the largest file of the archive would idle most of a small buffer.
+A file that is larger than the pinned ones, and than a tenth of a node's share, has [its own rule](bug-x18-large-recall-waits-for-pins.md).

@@ -154,13 +154,18 @@ struct ApplyDecisions {
   // Replaces the tapes whose repack reads into the buffer's recall space. In a full pool, repairs that wait for a
   // repack can hold all of the repack space.
   std::vector<TapeId> borrowing_tape_ids;
+  // Replace the one recall queue whose jobs are read into the buffer's repack space, because the pins of other users
+  // leave no recall space for its user's first pin. An empty overflow_user: none.
+  TapeId overflow_tape_id;
+  std::string overflow_user;
   int64_t small_request_file_count = kSmallRequestFileCount;
   double popularity_window_s = 0;          // See PopularDataset. Zero: no dataset is popular.
   std::vector<TapeId> suspended_tape_ids;  // Their repacks lose their jobs, until they are started again.
   std::vector<PoolId> stalled_pool_ids;    // Sorted. Replaces the pools whose rewrites get no read and no buffer space.
   FTA_FIELDS(ApplyDecisions, term, mounts, stopped_mount_ids, repack_tape_ids, suffix_repack_tape_ids, library_costs,
              blocked_users, max_recall_file_bytes, expedited_tape_ids, unblocked_tape_ids, borrowing_tape_ids,
-             small_request_file_count, popularity_window_s, suspended_tape_ids, stalled_pool_ids)
+             small_request_file_count, popularity_window_s, suspended_tape_ids, stalled_pool_ids, overflow_tape_id,
+             overflow_user)
 };
 
 // Moves up to 2,000 of the tape's recalls to other usable copies. A repeat can move the next 2,000.

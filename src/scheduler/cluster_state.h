@@ -91,6 +91,8 @@ struct BufferState : catalog::BufferReport {
   // The sizes above its limit that a class accepts: the largest for each distinct limit. Indexed by is_repack.
   std::array<std::map<int64_t, int64_t>, 2> max_oversize_bytes;
   int node_count = 0;
+  int64_t max_recall_limit_bytes = 0;
+  int64_t max_unheld_recall_bytes = 0;  // The most by which a node's held recall bytes are below its limit.
 };
 
 BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes);

@@ -188,6 +188,10 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
   if (state.model.has_costly_mounts())
     decisions.popularity_window_s = state.tuning.popularity_window_cycles * state.model.cycle_s;
   decisions.unblocked_tape_ids = select_unblocked_tapes(state, *decisions.blocked_users);
+  if (const QueueSummary* queue = select_overflow_queue(state)) {
+    decisions.overflow_tape_id = TapeId{queue->key};
+    decisions.overflow_user = queue->user;
+  }
   decisions.library_costs = compute_library_costs(state, assignment);
   stop_obsolete_mounts(state, plan_, decisions);
   unload_tapes(state, assignment, decisions);

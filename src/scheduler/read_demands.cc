@@ -132,7 +132,34 @@ std::vector<std::string> select_blocked_users(const ClusterState& state) {
   return blocked_users;
 }
 
+// The choice ignores the repack space, so that it stays the same while the file holds that space.
+const QueueSummary* select_overflow_queue(const ClusterState& state) {
+  const BufferState& buffer = state.buffer;
+  int64_t unpinned_bytes = buffer.recall_limit_bytes;
+  for (const auto& [user, byte_count] : state.pinned_bytes) unpinned_bytes -= byte_count;
+  if (unpinned_bytes <= 0) return nullptr;
+  // With node_count times its size unpinned, a file fits once the running reads end. One above every node's limit needs
+  // no recall space.
+  const auto is_excluded_by_pins = [&](int64_t size) {
+    return size > buffer.max_unheld_recall_bytes && size <= buffer.max_recall_limit_bytes &&
+           size * buffer.node_count > unpinned_bytes;
+  };
+  const QueueSummary* oldest = nullptr;
+  for (const auto& [tape_id, queues] : state.recall_queues) {
+    for (const QueueSummary& queue : queues) {
+      if (!is_excluded_by_pins(queue.min_file_bytes) || queue.user.empty() || state.pinned_bytes.contains(queue.user) ||
+          buffer.can_store_file(queue.min_file_bytes, false))
+        continue;
+      const TapeState* tape = state.find_tape(tape_id);
+      if (tape == nullptr || !state.is_mountable(*tape)) continue;
+      if (oldest == nullptr || queue.oldest_at_s < oldest->oldest_at_s) oldest = &queue;
+    }
+  }
+  return oldest;
+}
+
 std::vector<Demand> list_read_demands(const ClusterState& state, const std::vector<std::string>& blocked_users) {
+  const QueueSummary* overflow_queue = select_overflow_queue(state);
   std::vector<Demand> demands;
   demands.reserve(state.recall_queues.size());
   for (const auto& [tape_id, queues] : state.recall_queues) {
@@ -140,8 +167,8 @@ std::vector<Demand> list_read_demands(const ClusterState& state, const std::vect
     if (tape == nullptr || !state.is_mountable(*tape)) continue;
     const bool is_unblocked = should_unblock_tape(state, blocked_users, *tape);
     for (const QueueSummary& queue : queues) {
-      if (is_unblocked ? state.buffer.can_store_file(queue.min_file_bytes, true)
-                       : can_serve_queue(state, blocked_users, queue))
+      if (is_unblocked || &queue == overflow_queue ? state.buffer.can_store_file(queue.min_file_bytes, true)
+                                                   : can_serve_queue(state, blocked_users, queue))
         demands.push_back(make_read_demand(state, *tape, queue, queues, is_unblocked || queue.user.empty()));
     }
   }

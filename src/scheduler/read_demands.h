@@ -19,6 +19,11 @@ bool is_blocked(const ClusterState& state, const std::vector<std::string>& block
 bool should_unblock_tape(const ClusterState& state, const std::vector<std::string>& blocked_users,
                          const TapeState& tape);
 
+// Returns the oldest queue of a user without pins for whose files the pins of the others leave no node recall space, or
+// null. Like a file that is already on disk, one of them may take all pins together one file beyond the recall share.
+// See ApplyDecisions::overflow_tape_id.
+const QueueSummary* select_overflow_queue(const ClusterState& state);
+
 // Returns a demand, with no priority yet, for each tape and user whose tape is mountable and whose files fit.
 std::vector<Demand> list_read_demands(const ClusterState& state, const std::vector<std::string>& blocked_users);
 

@@ -138,3 +138,15 @@ def test_two_draining_nodes_do_not_hand_a_pin_back_and_forth(catalog):
     catalog.require("set_nodes_draining", names=["buffer-2"], is_draining=True)
     request_eviction(2)
     assert get_states() == ["spare", "recall", "spare"]
+
+
+@pytest.mark.parametrize("limit_bytes, expected_pin_count", [(150, 2), (290, 2), (300, 3)])
+def test_first_pins_of_recalls_exceed_the_share_by_at_most_one_file(catalog, limit_bytes, expected_pin_count):
+    """A recall into repack's space has reserved no recall space. One that fits on its node is always pinned."""
+    file_ids = archive_files(catalog, 3)
+    catalog.store_report(catalog.buffers[1], {"buffer": {"recall_limit_bytes": limit_bytes}})
+    catalog.query("UPDATE scheduler_state SET pin_limit_bytes = 200")
+    for path, file_id in file_ids.items():
+        catalog.require("stage_files", **catalog.build_stage(path) | {"user": f"user of {path}"})
+        catalog.publish(file_id, node_index=1)
+    assert catalog.get_value("SELECT count(pin_expires_at_s) FROM stage_files") == expected_pin_count

@@ -12,7 +12,6 @@ from test_tape_recovery import wait_until_no_mount
 pytestmark = pytest.mark.settings(catalog_members=1, tape_copies=1, libraries=1, tape_servers=1, drives=1)
 
 
-@known_bugs.expect_failure("X18: the recall of a large file waits for another user's release")
 @pytest.mark.settings(buffer_capacity_bytes="10MB")  # The recall share of each of the three nodes is 3.7 MB.
 def test_recall_of_a_large_file_does_not_wait_for_the_pins_of_another_user(cluster):
     sizes = {"/large": 3_000_000} | {f"/small/{index}": 400_000 for index in range(22)}
@@ -22,8 +21,8 @@ def test_recall_of_a_large_file_does_not_wait_for_the_pins_of_another_user(clust
     token = cluster.create_token("greedy", "storage.stage:/")
     cluster.wait_until_staged(cluster.stage(list(sizes)[1:], token=token))
     request_id = cluster.stage(["/large"])
-    with known_bugs.check_promise():
-        cluster.wait_until_staged(request_id, 8)
+    cluster.wait_until_staged(request_id)
+    assert cluster.read_file("/large") == bytes(sizes["/large"])
 
 
 @known_bugs.expect_failure("X138: a large tape that is added to a full pool of small ones is not used")

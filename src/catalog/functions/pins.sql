@@ -43,7 +43,8 @@ BEGIN
 END $$;
 
 -- Returns the files that `owner` may pin now: those that it has pinned already, and the others in id order until one is
--- refused. With has_reserved_space they were just recalled, so their nodes have admitted them to the recall share.
+-- refused. With has_reserved_space they were just recalled, so their nodes have admitted them to the recall share or
+-- to repack's space.
 CREATE FUNCTION select_pinnable_files(file_ids bigint[], owner text, has_reserved_space boolean) RETURNS bigint[]
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -67,6 +68,9 @@ BEGIN
     -- The floors of the other classes, and the user's fair share.
     EXIT WHEN file.is_own_pin IS NULL AND NOT has_reserved_space
               AND (free_bytes <= 0 OR owner = ANY (state.blocked_users));
+    IF file.is_own_pin IS NULL AND free_bytes <= 0 AND file.size * node_count <= state.pin_limit_bytes THEN
+      EXIT WHEN NOT leaves_recall_space(pinnable_ids, pin_count, file.size);  -- It was read into repack's space.
+    END IF;
     -- The space that other users need. A user's first pin may take it, whatever its size.
     IF own_bytes > 0 AND file.is_own_pin IS NOT TRUE THEN
       EXIT WHEN own_bytes + file.size > max_user_share * state.pin_limit_bytes;
@@ -138,7 +142,8 @@ BEGIN
 END $$;
 
 -- See maintenance_operations.h. Each call serves one of the waiting users who have budget. It also stops the recalls of
--- those who have none, which would evict each other and be read again. A user without pins can always pin a recall.
+-- those who have none, which would evict each other and be read again. A user without pins can always pin a recall
+-- that has recall space.
 CREATE FUNCTION grant_pins(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   owner text;

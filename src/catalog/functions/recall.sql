@@ -29,6 +29,7 @@ DECLARE
   start_position bigint := request->>'start_position';
   is_unblocked boolean := (SELECT id = ANY (unblocked_tape_ids) FROM scheduler_state);
   is_borrowing boolean := (SELECT id = ANY (borrowing_tape_ids) FROM scheduler_state);
+  overflow_name text := (SELECT overflow_user FROM scheduler_state WHERE overflow_tape_id = id);
   blocked_users text[] := CASE WHEN is_unblocked THEN '{}' ELSE get_blocked_users() END;
   max_file_count bigint := (SELECT small_request_file_count FROM scheduler_state WHERE id = ANY (expedited_tape_ids));
 BEGIN
@@ -40,6 +41,7 @@ BEGIN
   END IF;
   RETURN to_jsonb(ARRAY(
     SELECT jsonb_build_object('space_class', CASE WHEN (user_name = '' OR is_unblocked) AND NOT is_borrowing
+                                                       OR user_name = overflow_name
                                                   THEN 'repack' ELSE 'recall' END,
                               'age_s', abs(get_time() - created_at_s), 'segment', (
              SELECT description FROM described_segments

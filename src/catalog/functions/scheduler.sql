@@ -164,6 +164,7 @@ DECLARE
   suspended_ids int[] := select_ids(request, '$.suspended_tape_ids[*]');
   expedited_ids int[] := select_ids(request, '$.expedited_tape_ids[*]');
   unblocked_ids int[] := select_ids(request, '$.unblocked_tape_ids[*]');
+  overflow_id int := request->>'overflow_tape_id';
   small_count bigint := coalesce((request->>'small_request_file_count')::bigint, 0);
   window_s float8 := coalesce((request->>'popularity_window_s')::float8, 0);
   max_recall_bytes bigint := request->>'max_recall_file_bytes';
@@ -182,6 +183,8 @@ BEGIN
   WHERE (expedited_tape_ids, small_request_file_count, popularity_window_s) <> (expedited_ids, small_count, window_s);
   UPDATE scheduler_state SET unblocked_tape_ids = unblocked_ids, borrowing_tape_ids = borrowing_ids
   WHERE (unblocked_tape_ids, borrowing_tape_ids) <> (unblocked_ids, borrowing_ids);
+  UPDATE scheduler_state SET overflow_tape_id = overflow_id, overflow_user = request->>'overflow_user'
+  WHERE (overflow_tape_id, overflow_user) IS DISTINCT FROM (overflow_id, request->>'overflow_user');
   FOR cost IN SELECT jsonb_array_elements(request->'library_costs') LOOP
     horizon_s := coalesce((cost->'prefetch_horizon_s')::float8, 0);
     UPDATE libraries SET read_cost = (cost->'read_cost')::int, has_spare_drives = cost @> '{"has_spare_drives": true}',

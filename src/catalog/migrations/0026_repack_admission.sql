@@ -11,3 +11,6 @@ CREATE INDEX ON recall_jobs (size) WHERE user_name <> '' AND '' = ANY (shared_us
 -- See 01_stalled_pools.sql. The files up to after_file_id have been reconciled since the stall; null once all have.
 CREATE TABLE stalled_pools (pool_id int PRIMARY KEY, after_file_id bigint DEFAULT 0);
 CREATE TABLE deferred_rewrites (pool_id int, file_id bigint, PRIMARY KEY (pool_id, file_id));
+
+-- See ApplyDecisions::overflow_tape_id and overflow_user in scheduler_operations.h.
+ALTER TABLE scheduler_state ADD overflow_tape_id int, ADD overflow_user text;
