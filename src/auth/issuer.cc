@@ -13,13 +13,14 @@ namespace fta::auth {
 namespace {
 
 constexpr double kUnknownKeyReloadIntervalS = 10;
+constexpr double kFailedReloadIntervalS = 10;
 constexpr double kMinPeriodicReloadIntervalS = 1;
 constexpr double kMaxPeriodicReloadIntervalS = 365 * 86'400;  // Keeps a wait within the range of its clock.
-constexpr double kDownloadTimeoutS = 3;                       // Without progress.
 constexpr double kDownloadTotalTimeoutS = 30;
 // Requests wait for a reload only during its first seconds.
 constexpr double kKnownKeyWaitS = 1;
 constexpr double kUnknownKeyWaitS = 10;
+constexpr double kServerTimeWaitS = 3;
 constexpr size_t kMaxKeySetBytes = 1 << 20;
 
 struct JsonWebKeySet {
@@ -30,7 +31,7 @@ struct JsonWebKeySet {
 
 Result<JsonWebKeySet> read_key_set(const IssuerConfig& config, const std::stop_token& stop) {
   if (!config.jwks.starts_with("https://")) return parse_json<JsonWebKeySet>(FTA_TRY(read_file(config.jwks)));
-  const http::Client client({.io_timeout_s = kDownloadTimeoutS, .tls_ca_file = config.ca_file});
+  const http::Client client({.io_timeout_s = kDownloadTotalTimeoutS, .tls_ca_file = config.ca_file});
   std::stop_source cancellation;
   const std::stop_callback forward_stop(stop, [&] { cancellation.request_stop(); });
   const std::jthread timer([&](const std::stop_token& timer_stop) {
@@ -122,8 +123,14 @@ void Issuer::run_reloads(const std::stop_token& stop) {
     finished_reload_start_s_ = start_s;
     pending_reload_start_s_.reset();
     state_changed_.notify_all();
-    state_changed_.wait_for(lock, stop, interval, [&] { return pending_reload_start_s_.has_value(); });
+    const Seconds delay = keys ? interval : std::min(interval, Seconds(kFailedReloadIntervalS));
+    state_changed_.wait_for(lock, stop, delay, [&] { return pending_reload_start_s_.has_value(); });
   }
+}
+
+void Issuer::start_reloads() {
+  std::unique_lock lock(mutex_);
+  wait_for_reload(lock, std::numeric_limits<double>::lowest(), /*timeout_s=*/0);
 }
 
 // Returns once a reload that began at `min_start_s` or later has finished, or the pending one has taken `timeout_s`.
@@ -157,7 +164,7 @@ Result<PublicKey> Issuer::find_key(const std::string& key_id) {
 
 double Issuer::estimate_server_time_s() {
   std::unique_lock lock(mutex_);
-  wait_for_reload(lock, std::numeric_limits<double>::lowest(), kDownloadTimeoutS);
+  wait_for_reload(lock, std::numeric_limits<double>::lowest(), kServerTimeWaitS);
   return get_monotonic_s() + server_clock_offset_s_;
 }
 

@@ -34,8 +34,11 @@ class Issuer {
 
   const IssuerConfig& get_config() const { return config_; }
 
-  // From the first call on, a thread reloads the key set every key_refresh_s, and sooner (at a limited rate) for an
-  // unknown `key_id`. The previous keys stay in use while reloading is slow or fails, for key_lifetime_s.
+  // Starts a thread that loads the key set now and every key_refresh_s, or sooner after a failure. Does not wait.
+  void start_reloads();
+
+  // Starts that thread if necessary, and requests a reload (at a limited rate) for an unknown `key_id`. The previous
+  // keys stay in use while reloading is slow or fails, for key_lifetime_s.
   Result<PublicKey> find_key(const std::string& key_id);
 
   // Returns the Unix time of the key server, from the Date of its last answer, or -infinity if there was none. Waits

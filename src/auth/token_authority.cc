@@ -228,6 +228,10 @@ class JwtAuthority final : public TokenAuthority {
     return {};
   }
 
+  void start_issuer_reloads() override {
+    for (auto& [name, issuer] : issuers_) issuer.start_reloads();
+  }
+
   std::vector<std::string> list_issuer_alarms() const override {
     std::vector<std::string> alarms;
     for (const auto& [name, issuer] : issuers_) {

@@ -67,6 +67,8 @@ class TokenAuthority {
   virtual void set_revocations(const std::vector<Revocation>& revocations) = 0;
   // Reads the signing keys again if their file has changed. After a failure the previous keys stay in use.
   virtual Status reload_keys() = 0;
+  // Loads the key sets of outside issuers from now on, in the background. Otherwise an issuer's first token does.
+  virtual void start_issuer_reloads() = 0;
   // Reports the outside issuers whose key sets cannot be loaded.
   virtual std::vector<std::string> list_issuer_alarms() const = 0;
 };

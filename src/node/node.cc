@@ -84,6 +84,8 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
   node->node_config_ = node_config;
   node->config_ = std::move(config);
   node->tokens_ = FTA_TRY(auth::TokenAuthority::load(node->config_));
+  // Other roles serve no users, and their machines may have no route to a key server.
+  if (node_config.role == Role::buffer) node->tokens_->start_issuer_reloads();
   node->client_ = http::Client(make_client_options(node->config_));
   FTA_TRY(node->credentials_.emplace(node_config.name, node->config_.settings, *node->tokens_, node->client_)
               .refresh_keys());

@@ -42,12 +42,13 @@ def create_outside_token(key, **overrides):
 
 
 class KeySetHandler(http.server.BaseHTTPRequestHandler):
-    """Sends white space while server.is_fast is clear, and then server.keys."""
+    """After server.latency_s, sends white space while server.is_fast is clear, and then server.keys."""
 
     def date_time_string(self):
         return super().date_time_string(time.time() + self.server.clock_offset_s)
 
     def do_GET(self):
+        time.sleep(self.server.latency_s)
         self.send_response(200)
         self.end_headers()
         while not self.server.is_fast.wait(0.2):
@@ -64,6 +65,7 @@ def key_server(tmp_path):
         server.clock_offset_s, server.private_key = 0, ec.generate_private_key(ec.SECP256R1())
         server.is_fast, server.is_delaying = threading.Event(), threading.Event()
         server.is_fast.set()
+        server.latency_s = 0
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(server.pem_path)
         server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
@@ -102,6 +104,24 @@ def test_known_key_works_while_its_server_is_slow(issuer_cluster, key_server):
     key_server.keys = []
     wait_until(lambda: not cluster.list_alarm_sources(ISSUER))
     assert get_status() == 401
+
+
+def test_idle_gateways_have_keys_for_an_outage_of_the_key_server(issuer_cluster, key_server):
+    cluster, keys = issuer_cluster, key_server.keys
+    gateway_names = {f"buffer-{index}" for index in range(len(cluster.endpoints))}
+    # The alarms show that each gateway has failed, then loaded the keys, and failed again, without any token.
+    for key_server.keys, expected_names in [(None, gateway_names), (keys, set()), (None, gateway_names)]:
+        wait_until(lambda: set(cluster.list_alarm_sources(ISSUER)) == expected_names)
+    token = create_outside_token(key_server.private_key)
+    for endpoint in range(len(cluster.endpoints)):
+        assert cluster.get("/metrics", token=token, endpoint=endpoint).status_code == 200
+
+
+def test_keys_load_from_a_server_with_a_high_latency(issuer_cluster, key_server):
+    key_server.latency_s = 4
+    token = create_outside_token(key_server.private_key)
+    url = issuer_cluster.get_node("tape-0")["url"]  # This node has not loaded the keys yet.
+    wait_until(lambda: issuer_cluster.get("/metrics", endpoint=url, token=token).status_code == 200)
 
 
 @pytest.mark.settings(catalog_members=1)

@@ -251,8 +251,9 @@ def revoke_outside_subject(cluster, key_server, clock_offsets_s):
 
 
 @pytest.mark.parametrize("offset_s", [0, 3600])
-def test_revocation_covers_a_minute_beyond_the_clock_of_the_key_server(issuer_cluster, key_server, offset_s):
+def test_revocation_covers_a_minute_beyond_the_clock_of_the_key_server(request, key_server, offset_s):
     key_server.clock_offset_s = offset_s
+    issuer_cluster = request.getfixturevalue("issuer_cluster")  # Gateways read the server's clock when they start.
     assert revoke_outside_subject(issuer_cluster, key_server, [max(59, offset_s + 30)]) == [{401}]
     later_token = create_outside_token(key_server.private_key, iat=time.time() + offset_s + 62)
     assert get_statuses(issuer_cluster, later_token) == {200}
