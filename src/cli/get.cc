@@ -83,7 +83,10 @@ Status download_file(client::Client& client, const RemoteFile& remote, const fs:
   };
   const auto digest = client.get_file(download, options);
   if (!digest) {
-    const bool is_resumable = written_bytes > 0 && digest.error().is_retryable();
+    // A refused token says nothing about the bytes that have arrived.
+    const ErrorCode code = digest.error().code;
+    const bool is_refused = code == ErrorCode::unauthenticated || code == ErrorCode::permission_denied;
+    const bool is_resumable = written_bytes > 0 && (digest.error().is_retryable() || is_refused);
     if (!is_resumable) FTA_TRY(mark_as_local(remove_file(partial_path)));
     return tl::unexpected(digest.error());
   }

@@ -106,6 +106,21 @@ def test_archived_partial_file_is_downloaded_like_any_other(shared_cluster, dire
     assert contents["events"] == content and contents[partial_path.name] == content[:1000]
 
 
+@pytest.mark.parametrize("is_token_valid", [False, True], ids=["401", "403"])
+def test_get_keeps_its_partial_file_if_the_token_is_refused(shared_cluster, directory, tmp_path, is_token_valid):
+    content, local_path = os.urandom(2000), tmp_path / "events"
+    shared_cluster.write_file(f"{directory}/events", content)
+    partial_path = interrupt_download(shared_cluster, f"{directory}/events", local_path)
+    token = shared_cluster.create_token("alice", "storage.read:/other") if is_token_valid else "invalid"
+    hook = call_once_at("GET", "/events",
+                        lambda request: request.headers.replace_header("Authorization", f"Bearer {token}"))
+    with run_relay(shared_cluster, hook) as run_relayed:
+        assert run_relayed("get", f"{directory}/events", local_path).returncode == 1
+    assert partial_path.read_bytes() == content[:1000]
+    shared_cluster.run_fta("get", f"{directory}/events", local_path)
+    assert list(tmp_path.iterdir()) == [local_path] and local_path.read_bytes() == content
+
+
 def test_get_fails_if_its_partial_file_is_replaced(shared_cluster, directory, tmp_path):
     shared_cluster.write_file(f"{directory}/events", bytes(2000))
     local_path = tmp_path / "output/events"
