@@ -20,7 +20,8 @@ struct StageTarget {
 };
 
 // Creates the request if necessary, and adds the files that it does not have yet; submit a large request in parts.
-// Missing files, directories and empty files fail individually.
+// A completed file whose pin has ended is submitted again. Missing files, directories and empty files fail
+// individually.
 struct StageFiles {
   FTA_OPERATION(stage_files, bulk, Empty)
   std::string request_id;

@@ -4,7 +4,7 @@ import zlib
 
 import pytest
 
-from harness import check_problem, get_json
+from harness import check_problem, get_json, wait_until
 
 
 def test_operator_call_is_executed_once(shared_cluster, directory):
@@ -70,3 +70,24 @@ def test_stage_repeat_adds_its_spelling_and_lifetime(shared_cluster, directory):
     assert {file["path"] for file in shared_cluster.get_stage_status(request_id)["files"]} == {directory, path}
     assert shared_cluster.query_catalog(
         "SELECT pin_expires_at_s > 36000 FROM public.stage_files WHERE request_id = %s", request_id) == [(True,)]
+
+
+def test_stage_repeat_with_a_longer_lifetime_renews_an_expired_pin(shared_cluster, directory):
+    def stage_file(path, lifetime):
+        request_id = get_json(shared_cluster.request(
+            "POST", "/api/v1/stage", json={"files": [{"path": path, "diskLifetime": lifetime}]},
+            headers={"Idempotency-Key": directory}), 201)["requestId"]
+        shared_cluster.wait_until_staged(request_id)
+        return request_id
+
+    def count_pins():
+        return shared_cluster.query_catalog(
+            "SELECT count(pin_expires_at_s) FROM public.stage_files WHERE request_id = %s", request_id)[0][0]
+
+    shared_cluster.write_file(directory, b"content")
+    request_id = stage_file(directory, "PT1S")
+    wait_until(lambda: count_pins() == 0)
+    assert stage_file(directory, "PT1S") == request_id and count_pins() == 0  # An exact repeat changes nothing.
+    assert stage_file("/" + directory, "PT10H") == request_id and count_pins() == 1
+    files = shared_cluster.get_stage_status(request_id)["files"]
+    assert {file["path"] for file in files} == {directory, "/" + directory}

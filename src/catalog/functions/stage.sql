@@ -114,6 +114,24 @@ BEGIN
   IF FOUND THEN INSERT INTO stage_changes VALUES (id, pg_current_xact_id()); END IF;  -- Polls reload the request.
 END $$;
 
+-- Removes the members among `targets` that are completed but no longer pinned. Returns them as targets, or null.
+CREATE FUNCTION remove_unpinned_members(id uuid, targets jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  members jsonb := (
+    SELECT jsonb_agg(jsonb_build_object('path', target->'path', 'requested_path', path, 'pin_lifetime_s',
+                                        pin_lifetime_s, 'other_spellings', coalesce(other_spellings, '[]')))
+    FROM jsonb_array_elements(targets) target,
+         LATERAL (SELECT * FROM stage_files
+                  WHERE request_id = id AND path_key = md5(target->>'path')::uuid LIMIT 1) file
+    WHERE state = 'completed' AND file_id IS NULL);
+BEGIN
+  IF members IS NULL THEN RETURN NULL; END IF;
+  DELETE FROM stage_files
+  WHERE request_id = id AND path_key = ANY (get_path_keys(jsonb_path_query_array(members, '$[*].path')))
+        AND file_id IS NULL;
+  RETURN members;
+END $$;
+
 CREATE FUNCTION stage_files(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   id uuid := get_request_id(request);
@@ -124,6 +142,7 @@ DECLARE
   entry_ids bigint[];
   waiting_ids bigint[];
   is_new boolean;
+  unpinned_members jsonb;
 BEGIN
   INSERT INTO stage_requests VALUES (id, owner, get_time(), get_time(), file_count) ON CONFLICT DO NOTHING;
   is_new := FOUND;
@@ -134,6 +153,7 @@ BEGIN
   IF (request->'restarts_finished')::boolean THEN
     DELETE FROM stage_files WHERE request_id = id AND path_key = ANY (get_path_keys(paths)) AND file_id IS NULL;
   ELSIF NOT is_new THEN
+    unpinned_members := remove_unpinned_members(id, request->'files');
     PERFORM merge_stage_targets(id, request->'files');
   END IF;
   WITH targets AS (
@@ -156,6 +176,7 @@ BEGIN
     FROM targets ON CONFLICT DO NOTHING RETURNING file_id
   )
   SELECT array_agg(file_id) INTO waiting_ids FROM added WHERE file_id IS NOT NULL;
+  IF unpinned_members IS NOT NULL THEN PERFORM merge_stage_targets(id, unpinned_members); END IF;
   IF is_new THEN PERFORM record_dataset_requests(waiting_ids); END IF;
   PERFORM queue_staged_files(waiting_ids, account, file_count);
   RETURN '{}';
