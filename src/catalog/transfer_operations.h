@@ -2,6 +2,7 @@
 // advance, and CheckResumedRead and CheckCleanupDelete treat it as failed until it is closed.
 #pragma once
 
+#include "catalog/namespace_operations.h"
 #include "catalog/read_operations.h"
 
 namespace fta::catalog {
@@ -25,6 +26,28 @@ struct RenewUpload {
   FTA_OPERATION(renew_upload, single, Empty)
   FileId file_id;
   FTA_FIELDS(RenewUpload, file_id)
+};
+
+// `sent`: an attempt may have delivered the whole file, so no other attempt may.
+BOOST_DEFINE_ENUM_CLASS(PushState, unsent, sent, verified)
+
+struct PushRecord {
+  PushState state = PushState::unsent;
+  std::string attempt_id;
+  FileId file_id;
+  FTA_FIELDS(PushRecord, state, attempt_id, file_id)
+};
+
+// R2 for a pushing COPY, whose effect is outside the catalog. Returns the identity's record after storing `record`.
+// Stores nothing if `record` has no attempt_id, if the push is verified, or if another attempt has sent the file and
+// `record` does not verify it.
+struct RecordPush {
+  FTA_OPERATION(record_push, single, PushRecord)
+  RequestIdentity identity;
+  std::string path;
+  std::string conditions;  // A repeat must have the same.
+  PushRecord record;
+  FTA_FIELDS(RecordPush, identity, path, conditions, record)
 };
 
 }  // namespace fta::catalog

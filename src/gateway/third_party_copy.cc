@@ -11,6 +11,7 @@
 #include "common/host_patterns.h"
 #include "gateway/get_file.h"
 #include "gateway/paths.h"
+#include "gateway/push_attempt.h"
 #include "gateway/put_file.h"
 
 namespace fta::gateway {
@@ -55,6 +56,11 @@ bool is_own_url(const Call& call, std::string_view url) {
   return boost::istarts_with(url, get_public_url(call.gateway, call.exchange.get_request()) + "/");
 }
 
+// True if `status` means that a PUT has stored nothing. After 500, 502 and 504 that is unknown.
+bool is_put_refused(int status) {
+  return (status >= 300 && status < 500 && status != 303) || status == 501 || status == 503 || status == 507;
+}
+
 // One COPY. Messages name the remote host only, since its URL can hold a credential.
 class Transfer {
  public:
@@ -91,15 +97,23 @@ class Transfer {
   Status push_file() {
     FTA_TRY(call_.principal.require_permission(auth::Permission::read, call_.path));
     FTA_TRY(check_url(remote_.url));
+    const bool is_exclusive = FTA_TRY(call_.forbids_overwrite());
+    const IntegrityClaims claims = FTA_TRY(parse_caller_claims());
+    PushAttempt attempt(call_, FTA_TRY(call_.get_identity()),
+                        fmt::format("{} {}", compute_source_digest(claims), is_exclusive));
+    const catalog::PushRecord previous = FTA_TRY(attempt.look_up_record());
+    if (previous.state == catalog::PushState::verified) return {};
+    if (previous.state == catalog::PushState::sent) return attempt.record_outcome(confirm_delivery(previous.file_id));
     const catalog::Entry entry = FTA_TRY(call_.gateway.get_catalog().call(catalog::LookUpEntry{.path = call_.path}));
     if (entry.is_directory) return make_error(ErrorCode::is_a_directory, "{} is a directory", call_.path);
-    const bool is_exclusive = FTA_TRY(call_.forbids_overwrite());
     FTA_TRY(require_disk_copy(call_, entry));
     // Checksums and redirects read the file again, and no reader has a reference between two passes (P4).
     const std::jthread hold = entry.size > 0 ? call_.gateway.buffer.hold_file(entry) : std::jthread();
-    FTA_TRY(verify_stored_file(entry, FTA_TRY(parse_caller_claims())));
+    FTA_TRY(verify_stored_file(entry, claims));
     FTA_TRY(report_progress(0));
-    return verify_destination(entry, FTA_TRY(send_file(entry, is_exclusive)));
+    return attempt.record_outcome(send_file(entry, is_exclusive, attempt).and_then([&](PutAnswer answer) {
+      return verify_destination(entry, answer);
+    }));
   }
 
   // Adds to the progress, and sends a performance marker if one is due. The first marker begins the 202 response.
@@ -131,6 +145,7 @@ class Transfer {
   // How a destination answered PUT with a success status.
   enum class PutAnswer {
     before_body,  // It has not received the file.
+    unknown,      // An earlier attempt sent it.
     ambiguous,    // 200 after a redirect, which a login page answers too.
     stored
   };
@@ -269,14 +284,17 @@ class Transfer {
   }
 
   // Sends the body of a PUT and reads the response head. Returns false if that came before the end of the body.
-  Result<bool> send_body(const catalog::Entry& entry, http::Stream& stream) {
+  Result<bool> send_body(const catalog::Entry& entry, http::Stream& stream, PushAttempt& attempt) {
     constexpr double kContinueTimeoutS = 3;
     if (!FTA_TRY(stream.await_continue_for(kContinueTimeoutS))) return false;
     transferred_bytes_ = 0;
     Status write_status;
     const Status status = read_stored_file(entry, [&](size_t, std::string_view data) -> Status {
       FTA_TRY(check_cancellation());
-      const bool is_answered = transferred_bytes_ + std::ssize(data) == entry.size && FTA_TRY(stream.poll_response());
+      const bool is_last = transferred_bytes_ + std::ssize(data) == entry.size;
+      if (is_last) FTA_TRY(attempt.claim_delivery(entry.file_id));
+      const bool is_answered = is_last && FTA_TRY(stream.poll_response());
+      if (is_last && !is_answered) attempt.set_possibly_stored(true);
       write_status =
           is_answered ? make_error(ErrorCode::unavailable, "the destination has answered") : stream.write(data);
       return write_status ? report_progress(data.size()) : write_status;
@@ -289,7 +307,7 @@ class Transfer {
     return true;
   }
 
-  Result<PutAnswer> send_file(const catalog::Entry& entry, bool is_exclusive) {
+  Result<PutAnswer> send_file(const catalog::Entry& entry, bool is_exclusive, PushAttempt& attempt) {
     http::ClientRequest request = remote_;
     request.method = "PUT";
     request.headers.set("Digest", http::format_digest(entry.adler32));
@@ -298,11 +316,14 @@ class Transfer {
     bool is_redirected = false;
     const auto send_request = [&](const http::ClientRequest& next) -> Result<StreamPointer> {
       FTA_TRY(check_cancellation());  // The head alone delivers an empty file.
+      if (entry.size == 0) FTA_TRY(attempt.claim_delivery(entry.file_id));
       is_redirected = next.url != remote_.url;
       constexpr int kExpectationFailed = 417;
       for (bool expects_continue = entry.size > 0;; expects_continue = false) {
         StreamPointer stream = FTA_TRY(call_.gateway.external_client.open_upload(next, entry.size, expects_continue));
-        is_sent = FTA_TRY(send_body(entry, *stream));
+        if (entry.size == 0) attempt.set_possibly_stored(true);
+        is_sent = FTA_TRY(send_body(entry, *stream, attempt));
+        if (is_put_refused(stream->get_head().status)) attempt.set_possibly_stored(false);
         if (!expects_continue || stream->get_head().status != kExpectationFailed) return stream;
       }
     };
@@ -358,7 +379,24 @@ class Transfer {
     if (answer == PutAnswer::ambiguous && size.empty() && claims.empty()) {
       return make_error(ErrorCode::unavailable, "the destination redirected PUT, and HEAD does not confirm the file");
     }
+    if (answer == PutAnswer::unknown && claims.empty()) {
+      return make_error(ErrorCode::unavailable, "HEAD reports no checksum");
+    }
     return check_checksum_requirement(has_put_checksum_ || !claims.empty());
+  }
+
+  // For a file that an earlier attempt has sent. Another PUT could replace a newer version, or undo a delete.
+  Status confirm_delivery(FileId file_id) {
+    FTA_TRY(report_progress(0));
+    return call_.gateway.get_catalog()
+        .call(catalog::LookUpEntry{.file_id = file_id})
+        .and_then([&](const catalog::Entry& entry) { return verify_destination(entry, PutAnswer::unknown); })
+        .map_error([](const Error& error) {
+          return Error{error.code,
+                       fmt::format("an earlier request with this Idempotency-Key has sent the file, but its "
+                                   "delivery is unconfirmed ({}); use a new key to send it again",
+                                   error.message)};
+        });
   }
 
   Status verify_stored_file(const catalog::Entry& entry, const IntegrityClaims& claims) const {

@@ -7,7 +7,8 @@ import pytest
 from catalog_session import OUTCOME_OPERATIONS, SOURCE_DIRECTORY
 
 # These call find_outcome themselves.
-KEYED_OPERATIONS = {"begin_upload", "commit_upload", "delete_entry", "delete_files", "make_directory", "move_entry"}
+KEYED_OPERATIONS = {"begin_upload", "commit_upload", "delete_entry", "delete_files", "make_directory", "move_entry",
+                    "record_push"}
 
 HARMLESS_OPERATIONS = {
     "changes no name, copy, pin or setting": """

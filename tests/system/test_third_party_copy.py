@@ -250,6 +250,41 @@ def test_repeated_pull_succeeds_after_the_source_is_gone(site, peer, directory, 
     check_problem(response, 400, "Idempotency-Key")
 
 
+@pytest.mark.parametrize("content", [b"content", b""], ids=["small", "empty"])
+def test_repeated_push_keeps_a_newer_destination(site, xrootd_url, peer, directory, content):
+    url = xrootd_url + directory
+    headers = {"Destination": url, "Idempotency-Key": directory}
+    site.write_file(directory, content)
+    assert copy(site, directory, **headers).startswith("success")
+    assert requests.put(url, b"newer").ok
+    assert copy(site, directory, **headers).startswith("success")
+    assert requests.get(url).content == b"newer"
+    assert site.delete(directory).ok
+    assert site.request("COPY", directory, headers=headers, endpoint=1).text.endswith("success: Created\n")
+    for change in ({"Destination": peer.url + "/other"}, {"Overwrite": "F"}):
+        check_problem(site.request("COPY", directory, headers=headers | change), 400, "Idempotency-Key")
+
+
+@pytest.mark.parametrize("content", [b"content", b""], ids=["small", "empty"])
+def test_repeated_push_sends_the_file_again_only_after_a_refusal(site, peer, directory, content):
+    def push_file(put_status, head_response):
+        """Returns the last line and the number of PUTs."""
+        peer.responses = {("PUT", "/file"): (put_status, {}, b""), "/file": head_response}
+        peer.requests.clear()
+        line = copy(site, directory, Destination=peer.url + "/file", **{"Idempotency-Key": directory}, **UNVERIFIED)
+        return line, [method for method, _, _ in peer.requests].count("PUT")
+
+    site.write_file(directory, content)
+    missing = (404, {}, b"")
+    for status in (507, 403, 504):
+        assert push_file(status, missing) == (f"failure: the remote server answered PUT with status {status}", 1)
+    for head_response in (missing, (200, {"Digest": "adler32=00000002"}, content), (200, {}, content)):
+        line, put_count = push_file(201, head_response)
+        assert line.startswith("failure") and "use a new key" in line and put_count == 0
+    for head_response in ((200, {"Digest": f"adler32={zlib.adler32(content):08x}"}, content), missing):
+        assert push_file(201, head_response) == ("success: Created", 0)
+
+
 @contextlib.contextmanager
 def cancel_copy_at(site, fault_point, path, **headers):
     """Closes a COPY's connection while it is paused. It continues after the block, which then waits for its end."""
