@@ -15,7 +15,7 @@ POINT_NAMES = sorted({
     name for path in REPOSITORY_DIRECTORY.glob("src/*/*.cc")
     for arguments in re.findall(r"FTA_FAULT_POINT\(([^;]*)\);", path.read_text())
     for name in re.findall(r'"([^"]+)"', arguments)
-    if not name.endswith(".")})  # Such a literal is only a prefix, which a unit test completes with a drive's name.
+    if name != "drive.before_memory_write."})  # Only a prefix, which a unit test completes with a drive's name.
 GROUP_COUNT = 6
 
 
