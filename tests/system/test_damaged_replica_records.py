@@ -1,11 +1,13 @@
 """Buffer nodes and drives keep the data whose records are damaged or disputed (R10)."""
 
 import os
+import re
 
+import psycopg2
 import pytest
 
 from harness import wait_until
-from page_damage import load_member, write_checkpoint
+from page_damage import evict_shared_buffers, load_member, write_checkpoint
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 KEPT_ALARM = "replicas are kept"
@@ -29,13 +31,40 @@ def check_replicas_are_kept(cluster, replica_files, kept_count):
     assert len(replica_files - list_replica_files(cluster)) == 0
 
 
-def test_zeroed_page_of_files_unlinks_nothing(cluster):
+def restart_buffer_nodes_on_zeroed_page(cluster, member, page):
+    """Returns once each has reconciled its replicas, or the page guard has failed its attempt."""
+    def is_unreadable_after_damage():
+        """PostgreSQL overwrites the damage if it dirties the page after the checkpoint."""
+        try:
+            write_checkpoint(member, member)
+            page.fill_with_zeros()
+            evict_shared_buffers(member, member)
+            member.query("SELECT count(size) FROM files")
+        except psycopg2.errors.IoError:
+            return True
+        return False
+
+    def has_tried(name):
+        return re.search("replicas is reconciled|Input/output error", cluster.read_log(name)[log_lengths[name]:])
+
+    names = cluster.get_node_names("buffer")
+    wait_until(is_unreadable_after_damage)
+    cluster.kill(*names)
+    log_lengths = {name: len(cluster.read_log(name)) for name in names}
+    cluster.start(*names)
+    wait_until(lambda: all(map(has_tried, names)), description="the reconciliations")
+
+
+@pytest.mark.parametrize("is_primary_running", [False, True], ids=["stopped_primary", "running_primary"])
+def test_zeroed_page_of_files_unlinks_nothing(cluster, is_primary_running):
     cluster.run_fta("drive", "down", "--all")
     for index in range(300):
         cluster.write_file(f"/waiting/{index}", os.urandom(100))
     replica_files = list_replica_files(cluster)
     member = load_member(cluster.directory, "catalog-0")
     page = member.list_table_pages("files")[0]
+    if is_primary_running:
+        restart_buffer_nodes_on_zeroed_page(cluster, member, page)
     cluster.down()
     page.fill_with_zeros()
     cluster.up_despite_damage("is damaged")

@@ -14,8 +14,10 @@ DATA_HOST = FULL_HOST.replace('{role = "catalog"}, ', "")
 MEMBER_HOST = 'nodes = [{role = "catalog"}]'
 
 
-@pytest.mark.parametrize("restored_index, name", [(0, "host0-catalog"), (2, "replacement2")])
-def test_restored_member_forgets_members_that_were_lost_with_their_machines(make_cluster, restored_index, name):
+@pytest.mark.parametrize("restored_index, name, is_restored_first", [
+    (0, "host0-catalog", True), (0, "host0-catalog", False), (2, "replacement2", False)])
+def test_restored_member_forgets_members_that_were_lost_with_their_machines(make_cluster, restored_index, name,
+                                                                            is_restored_first):
     inventory = Inventory(make_cluster, 103, backup_nodes=1, start_timeout_s=60)
     inventory.entries = {0: FULL_HOST, 1: DATA_HOST, 2: MEMBER_HOST, 3: MEMBER_HOST}
     inventory.start_hosts()
@@ -28,13 +30,14 @@ def test_restored_member_forgets_members_that_were_lost_with_their_machines(make
     host.kill("host0-catalog")
     shutil.rmtree(host.get_data_directory("host0-catalog") / "postgresql")
     inventory.write_file()
-    for index in (2, 3):
+    for index in () if is_restored_first else (2, 3):
         inventory.start_host(index)
         inventory.hosts[index].down()
     restored_host = inventory.hosts[restored_index]
     restored_host.run_fta("cluster", "restore-catalog", name, "--from",
                           inventory.hosts[1].get_data_directory("host1-backup"))
-    inventory.start_host(3)  # Before the restored member.
+    if not is_restored_first:
+        inventory.start_host(3)  # Before the restored member.
     inventory.start_hosts()
     assert host.read_file("/file") == b"content"
 
