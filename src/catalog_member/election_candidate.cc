@@ -21,14 +21,15 @@ void Election::propose_term() {
 
 Status Election::request_switchover() {
   if (role_ != ElectionRole::follower) return {};
-  const auto refuse = [&](std::string_view reason) {
-    return make_error(ErrorCode::precondition_failed, "{} may not lead: {}", name_, reason);
+  const auto refuse = [&](std::string_view reason, ErrorCode code = ErrorCode::precondition_failed) {
+    return make_error(code, "{} may not lead: {}", name_, reason);
   };
   if (!is_member(name_)) return refuse("it is not in the member list");
   if (!is_caught_up_ || !is_order_in(OrderKind::follow, OrderProgress::done)) return refuse("it has not caught up");
   if (!server_.is_verified) return refuse("it is not verified");
   if (server_.is_disk_full) return refuse("its disk is full");
-  if (!is_reachable()) return refuse("the other members cannot connect to its PostgreSQL");
+  // Retryable, because their last attempt can precede a restart.
+  if (!is_reachable()) return refuse("the other members cannot connect to its PostgreSQL", ErrorCode::unavailable);
   if (!is_quorum(select_members([](const auto& member) { return member.is_caught_up && member.is_running; }))) {
     return refuse("no majority of the members has caught up");
   }

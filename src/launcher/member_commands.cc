@@ -12,6 +12,7 @@ using catalog_member::Members;
 using catalog_member::MemberState;
 
 constexpr double kSwitchoverTimeoutS = 30;
+constexpr double kSwitchoverRetryS = 5;  // The members ping each other again within 3 s.
 constexpr double kPollIntervalS = 0.02;
 constexpr double kUpdateIntervalS = 0.1;
 
@@ -22,6 +23,13 @@ Status command_member(const std::filesystem::path& directory, const std::string&
   const NodeConfig* node = members.find_node(name);
   if (node == nullptr) return make_error(ErrorCode::not_found, "no catalog member is named \"{}\"", name);
   return run(members, *node);
+}
+
+Result<MemberState> request_switchover(const Members& members, const NodeConfig& node) {
+  for (const double deadline_s = get_monotonic_s() + kSwitchoverRetryS;; sleep_for(kUpdateIntervalS)) {
+    Result<MemberState> state = members.call<MemberState>(node, "/switchover");
+    if (state || !state.error().is_retryable() || get_monotonic_s() > deadline_s) return state;
+  }
 }
 
 // Returns the name of a running node of this cluster, or "". A node answers only once it has joined a catalog. With
@@ -141,7 +149,7 @@ Status check_retained_members(const ClusterConfig& config, const std::vector<Nod
 
 Status switch_primary(const std::filesystem::path& directory, const std::string& name) {
   return command_member(directory, name, [&](const Members& members, const NodeConfig& node) -> Status {
-    MemberState state = FTA_TRY(members.call<MemberState>(node, "/switchover"));
+    MemberState state = FTA_TRY(request_switchover(members, node));
     const double deadline_s = get_monotonic_s() + kSwitchoverTimeoutS;
     while (!state.is_primary) {
       if (state.is_current) return make_error(ErrorCode::unavailable, "another member has won term {}", state.term);

@@ -14,7 +14,8 @@ from harness import wait_until
 
 CLONE_NEWNET = 0x40000000
 SUPERVISOR_PORT_OFFSET = 4
-RESIGNATION_S = 15  # A ping fails within 3 s, and an unreachable primary waits 10 s more.
+PING_FAILURE_S = 4  # A ping fails within 3 s.
+RESIGNATION_S = 15  # After that, an unreachable primary waits 10 s more.
 
 
 @pytest.fixture
@@ -81,3 +82,12 @@ def test_member_with_the_most_wal_that_only_connects_outwards_does_not_stop_comm
     catalog.wait_for_leader("catalog", excluded_name="catalog-0")
     catalog.check_rows()
     assert -1 in catalog.read_ids()
+
+
+def test_switchover_waits_for_a_new_ping_of_a_member_that_was_unreachable(catalog):
+    catalog.run_fta("cluster", "switchover", "catalog-1")
+    wait_until(lambda: catalog.get_node("catalog-0", True)["detail"] == "standby")
+    drop_packets(catalog)
+    time.sleep(PING_FAILURE_S)
+    subprocess.run(["nft", "delete", "table", "ip", "test"], check=True)
+    catalog.run_fta("cluster", "switchover", "catalog-0")
