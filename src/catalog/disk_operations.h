@@ -28,8 +28,10 @@ struct DiskRecord {
   std::optional<std::string> disk_id;
   // The next two describe an owner without disk_id, which may have run under version 0.1.0.
   bool has_run = false;
-  std::vector<TapeLength> tapes;  // All those of a library.
-  FTA_FIELDS(DiskRecord, disk_id, has_run, tapes)
+  std::vector<TapeLength> tapes;       // All those of a library.
+  std::optional<std::string> machine;  // The only one that may serve the disk. Earlier versions recorded none.
+  int64_t generation = 0;              // Increases with each change of disk_id or machine.
+  FTA_FIELDS(DiskRecord, disk_id, has_run, tapes, machine, generation)
 };
 
 struct LookUpDisk {
@@ -38,14 +40,22 @@ struct LookUpDisk {
   FTA_FIELDS(LookUpDisk, owner)
 };
 
-// Records `disk_id` and ends the owner's alarm. Fails with `precondition_failed` unless the recorded id is `disk_id` or
-// `previous_disk_id`.
+struct DiskRegistration {
+  int64_t generation = 0;
+  FTA_FIELDS(DiskRegistration, generation)
+};
+
+// Records `disk_id` and `machine`, and ends the owner's alarm. A change of either starts a generation, and fences the
+// processes of the previous one. It fails with `precondition_failed` unless the record has the `previous_` values.
 struct RegisterDisk {
-  FTA_OPERATION(register_disk, single, Empty)
+  FTA_OPERATION(register_disk, single, DiskRegistration)
   DiskOwner owner;
   std::string disk_id;
   std::optional<std::string> previous_disk_id;
-  FTA_FIELDS(RegisterDisk, owner, disk_id, previous_disk_id)
+  int64_t previous_generation = 0;
+  int64_t directory_generation = 0;  // A lower bound of the result, for a catalog that is older than the directory.
+  std::string machine;
+  FTA_FIELDS(RegisterDisk, owner, disk_id, previous_disk_id, previous_generation, directory_generation, machine)
 };
 
 // Raises an alarm for 30 s, so that it ends if the owner is taken out of service.

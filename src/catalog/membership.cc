@@ -88,6 +88,8 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
                              .on_request_commit = std::bind_front(&Membership::wait_for_position_save, self.get())});
 
   RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain, generate_random_id()};
+  request.library = node.library;
+  request.disk_generation = node.disk_generation;
   while (!self->registration_.node_id) {
     request.previous_incarnation = self->registration_.incarnation.value;
     self->registration_ = FTA_TRY(retry_while_unavailable([&] { return self->catalog_->call(request); }));

@@ -95,7 +95,10 @@ struct RegisterNode {
   // If this is set and is not the node's current incarnation, or 0 for a new node, nothing changes, and the result has
   // that incarnation and no node_id. A late attempt of an earlier process thus cannot fence its successor.
   std::optional<int64_t> previous_incarnation;
-  FTA_FIELDS(RegisterNode, name, role, url, failure_domain, process_token, previous_incarnation)
+  std::string library;          // Of a tape server.
+  int64_t disk_generation = 0;  // Fails with `fenced` unless it is zero or the DiskRecord's.
+  FTA_FIELDS(RegisterNode, name, role, url, failure_domain, process_token, previous_incarnation, library,
+             disk_generation)
 };
 
 struct NodeListing {

@@ -181,7 +181,8 @@ struct ReportForeignCartridge {
   TapeId tape_id;
   int64_t generation = 0;
   bool is_foreign = false;
-  FTA_FIELDS(ReportForeignCartridge, tape_id, generation, is_foreign)
+  std::optional<Incarnation> incarnation;  // Of a tape server. Fails with `fenced` if it is revoked.
+  FTA_FIELDS(ReportForeignCartridge, tape_id, generation, is_foreign, incarnation)
 };
 
 // Records why a scan could not read the cartridge, which raises an alarm. Without `error`, ends that alarm.
@@ -189,7 +190,8 @@ struct ReportScanError {
   FTA_OPERATION(report_scan_error, single, Empty)
   TapeId tape_id;
   std::optional<std::string> error;
-  FTA_FIELDS(ReportScanError, tape_id, error)
+  std::optional<Incarnation> incarnation;  // Of a tape server. Fails with `fenced` if it is revoked.
+  FTA_FIELDS(ReportScanError, tape_id, error, incarnation)
 };
 
 struct ArchiveJob {
@@ -349,8 +351,9 @@ struct ReportTapeLoss {
   TapeId tape_id;
   int64_t generation = 0;
   int64_t intact_length = 0;
-  bool has_salvageable_data = false;  // Only the label or a trailer is unreadable; the segments may be intact.
-  FTA_FIELDS(ReportTapeLoss, tape_id, generation, intact_length, has_salvageable_data)
+  bool has_salvageable_data = false;       // Only the label or a trailer is unreadable; the segments may be intact.
+  std::optional<Incarnation> incarnation;  // Of a tape server. Fails with `fenced` if it is revoked.
+  FTA_FIELDS(ReportTapeLoss, tape_id, generation, intact_length, has_salvageable_data, incarnation)
 };
 
 // The cartridge has data beyond its record, as when an old disk brings back an erased tail. Orders its erasure, unless
@@ -360,7 +363,8 @@ struct ReportTapeTail {
   TapeId tape_id;
   int64_t generation = 0;
   int64_t end_of_data = 0;
-  FTA_FIELDS(ReportTapeTail, tape_id, generation, end_of_data)
+  std::optional<Incarnation> incarnation;  // Of a tape server. Fails with `fenced` if it is revoked.
+  FTA_FIELDS(ReportTapeTail, tape_id, generation, end_of_data, incarnation)
 };
 
 struct CheckedTape {

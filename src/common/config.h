@@ -158,8 +158,9 @@ struct NodeConfig {
   int port = 0;                // HTTP, or PostgreSQL for a catalog member.
   std::string failure_domain;
   std::string data_directory;
-  std::string library;  // Tape servers only.
-  int drive_count = 0;  // Tape servers only. The drives are named NODE-drive-INDEX.
+  std::string library;          // Tape servers only.
+  int drive_count = 0;          // Tape servers only. The drives are named NODE-drive-INDEX.
+  int64_t disk_generation = 0;  // Not stored: attach_disk sets it in the node's own process.
   FTA_FIELDS(NodeConfig, name, role, host, listen_address, port, failure_domain, data_directory, library, drive_count)
 };
 

@@ -6,7 +6,9 @@
 #include <map>
 
 #include "catalog/membership.h"
+#include "common/checksum.h"
 #include "common/file.h"
+#include "common/random.h"
 #include "tape/cartridge_files.h"
 
 namespace fta::disk {
@@ -67,6 +69,44 @@ Status check_disk_id(const Disk& disk, const std::string& disk_id, const Result<
                     replacement_id ? "`replace-disk` has accepted" : "the catalog records", expected_id);
 }
 
+// Where the directory was last admitted. A copy on another machine has its original's until it is admitted there.
+struct LocationRecord {
+  std::string location;
+  int64_t generation = 0;
+  FTA_FIELDS(LocationRecord, location, generation)
+};
+
+fs::path get_location_path(const Disk& disk) {
+  return disk.directory / fmt::format("{}-location.json", get_name(disk.owner.kind));
+}
+
+// Refuses a directory that has stayed at its location while another machine took the disk over. One without a record
+// counts as such, because the former machine of a move can predate these records.
+Status check_location(const Disk& disk, const Machine& machine, const LocationRecord& stored,
+                      const catalog::DiskRecord& record) {
+  const bool has_moved = !stored.location.empty() && stored.location != machine.location;
+  if (has_moved || stored.generation >= record.generation || record.machine.value_or(machine.name) == machine.name) {
+    return {};
+  }
+  return make_error(ErrorCode::fenced, "{} on {} is superseded by the directory on {}", disk.directory.native(),
+                    machine.name, *record.machine);
+}
+
+// A full disk is still admitted, but without a record that would make it pass for a new copy after the next move.
+Status store_location(const Disk& disk, const LocationRecord& stored, const LocationRecord& current) {
+  if (stored.location == current.location && stored.generation == current.generation) return {};
+  const fs::path path = get_location_path(disk);
+  const fs::path temporary_path = path.native() + "." + generate_random_id();  // Other tape servers write it too.
+  Status status = replace_file(temporary_path, format_json(current) + "\n");
+  if (status) status = rename_file(temporary_path, path);
+  if (!status) {
+    spdlog::warn("cannot record the location of {}: {}", disk.owner.name, status.error().message);
+    FTA_TRY(remove_file(temporary_path.native() + ".tmp"));
+    if (stored.location != current.location) FTA_TRY(remove_file(path));
+  }
+  return sync_directory(disk.directory);
+}
+
 Status create_usage_marker(const Disk& disk) {
   if (has_file(disk.usage_marker_path)) return {};
   FTA_TRY(File::open(disk.usage_marker_path, O_WRONLY | O_CREAT));
@@ -91,10 +131,20 @@ Status check_other_kinds(const Disk& disk, const std::vector<Disk>& local_disks)
 
 }  // namespace
 
+Machine describe_machine(const NodeConfig& node, const fs::path& cluster_directory) {
+  std::error_code ignored;
+  const std::string location = node.host + ":" + fs::weakly_canonical(cluster_directory, ignored).native();
+  // machine-id(5) asks not to publish the id itself.
+  const uint32_t id_checksum = compute_crc32c(read_file("/etc/machine-id").value_or(""));
+  return {location, fmt::format("{} (machine {:08x})", location, id_checksum)};
+}
+
 // The tape servers of a library run this concurrently. The reads are in the reverse order of the writes, so that one
 // server's partial progress never looks like a missing disk to another.
-Result<std::string> admit_disk(const Disk& disk, catalog::Catalog& catalog) {
+Result<Admission> admit_disk(const Disk& disk, const Machine& machine, catalog::Catalog& catalog) {
   const Result<std::string> replacement_id = read_file(disk.replacement_path);
+  const auto stored =
+      read_file(get_location_path(disk)).and_then(parse_json<LocationRecord>).value_or(LocationRecord{});
   const catalog::DiskRecord record = FTA_TRY(catalog.call(catalog::LookUpDisk{disk.owner}));
   const Status first_identity_status = check_first_identity(disk, record);
   std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk));
@@ -107,12 +157,20 @@ Result<std::string> admit_disk(const Disk& disk, catalog::Catalog& catalog) {
     disk_id = FTA_TRY(create_disk_id(disk));
   }
   FTA_TRY(check_disk_id(disk, *disk_id, replacement_id, record.disk_id));
-  FTA_TRY(catalog.call(catalog::RegisterDisk{disk.owner, *disk_id, record.disk_id}));
+  if (!replacement_id) FTA_TRY(check_location(disk, machine, stored, record));
+  const catalog::RegisterDisk request{.owner = disk.owner,
+                                      .disk_id = *disk_id,
+                                      .previous_disk_id = record.disk_id,
+                                      .previous_generation = record.generation,
+                                      .directory_generation = stored.generation,
+                                      .machine = machine.name};
+  const int64_t generation = FTA_TRY(catalog.call(request)).generation;
+  FTA_TRY(store_location(disk, stored, {machine.location, generation}));
   if (replacement_id) FTA_TRY(remove_file(disk.replacement_path));
   if (const Status status = create_usage_marker(disk); !status) {  // The secrets directory can be read-only.
     spdlog::warn("only the catalog records that {} has a disk: {}", disk.owner.name, status.error().message);
   }
-  return *disk_id;
+  return Admission{*disk_id, generation};
 }
 
 Status check_disk_presence(const Disk& disk, const std::optional<std::string>& recorded_id) {
@@ -125,9 +183,10 @@ Status check_disk_presence(const Disk& disk, const std::optional<std::string>& r
 }
 
 std::string describe_unavailable_disk(const Disk& disk, const Error& error) {
-  return fmt::format(
-      "the disk is unavailable: {}. Mount the disk, or run `fta cluster replace-disk {}` if it was replaced",
-      error.message, disk.owner.name);
+  const bool is_superseded = error.code == ErrorCode::fenced;
+  return fmt::format("the disk is unavailable: {}. {}, or run `fta cluster replace-disk {}` if {}", error.message,
+                     is_superseded ? "Stop the nodes of the superseded one" : "Mount the disk", disk.owner.name,
+                     is_superseded ? "the other is gone" : "it was replaced");
 }
 
 Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks) {

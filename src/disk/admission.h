@@ -6,11 +6,25 @@
 
 namespace fta::disk {
 
-// Returns the disk's id once the catalog records it. A writable directory is admitted if it has the identity that an
-// operator has accepted or else the recorded one, or if the owner has never had an identity and no recorded data is
-// missing from it. Otherwise nothing is written to it, and the error says why. `unavailable` and `halted` are errors of
-// the catalog.
-Result<std::string> admit_disk(const Disk& disk, catalog::Catalog& catalog);
+// The machine on which a node asks for admission.
+struct Machine {
+  std::string location;  // ADDRESS:CLUSTER_DIRECTORY
+  std::string name;      // Also differs between two machines that have had one location.
+};
+
+Machine describe_machine(const NodeConfig& node, const std::filesystem::path& cluster_directory);
+
+struct Admission {
+  std::string disk_id;
+  int64_t generation = 0;
+};
+
+// Succeeds once the catalog records the disk and `machine`, which fences the processes of any other. A writable
+// directory is admitted if it has the identity that an operator has accepted or else the recorded one, or if the owner
+// has never had an identity and no recorded data is missing from it. Otherwise nothing is written to it, and the error
+// says why. `unavailable` and `halted` are errors of the catalog. `fenced` means that a copy on another machine has
+// superseded the directory.
+Result<Admission> admit_disk(const Disk& disk, const Machine& machine, catalog::Catalog& catalog);
 
 // Fails if the directory is another owner's, has no identity although the owner has had one, or has an identity that
 // admit_disk would refuse. `recorded_id` is the catalog's.

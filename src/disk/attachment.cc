@@ -18,9 +18,14 @@ namespace fs = std::filesystem;
 constexpr double kAdmissionIntervalS = 0.5;
 constexpr double kMonitorIntervalS = 0.1;
 
-// Returns the open identity file, whose inode number therefore cannot be reused.
-Result<File> enter_disk(const Disk& disk, catalog::Catalog& catalog) {
-  const std::string disk_id = FTA_TRY(catalog::retry_while_unavailable([&] { return admit_disk(disk, catalog); }));
+struct EnteredDisk {
+  File identity_file;  // It is open, so its inode number cannot be reused.
+  int64_t generation = 0;
+};
+
+Result<EnteredDisk> enter_disk(const Disk& disk, const Machine& machine, catalog::Catalog& catalog) {
+  const auto [disk_id, generation] =
+      FTA_TRY(catalog::retry_while_unavailable([&] { return admit_disk(disk, machine, catalog); }));
   if (::chdir(disk.directory.c_str()) != 0) return make_system_error("enter", disk.directory.native());
   Disk entered = disk;
   entered.directory = ".";
@@ -28,7 +33,8 @@ Result<File> enter_disk(const Disk& disk, catalog::Catalog& catalog) {
     return make_error(ErrorCode::precondition_failed, "{} changed after its check", disk.directory.native());
   }
   spdlog::info("the working directory is {}, with disk_id={}", disk.directory.native(), disk_id);
-  return File::open(disk.get_identity_file_name(), O_RDONLY);
+  File identity_file = FTA_TRY(File::open(disk.get_identity_file_name(), O_RDONLY));
+  return EnteredDisk{std::move(identity_file), generation};
 }
 
 Status raise_alarm(const Disk& disk, const std::string& alarm, catalog::Catalog& catalog, Result<File> alarm_file) {
@@ -38,24 +44,27 @@ Status raise_alarm(const Disk& disk, const std::string& alarm, catalog::Catalog&
   return file.truncate(std::ssize(alarm));
 }
 
-File wait_for_disk(const Disk& disk, const ClusterConfig& config, const NodeConfig& node, const fs::path& alarm_path) {
+EnteredDisk wait_for_disk(const Disk& disk, const ClusterConfig& config, const NodeConfig& node,
+                          const fs::path& cluster_directory) {
+  const fs::path alarm_path = get_alarm_path(cluster_directory, node.name);
+  const Machine machine = describe_machine(node, cluster_directory);
   catalog::Catalog catalog(
       config,
       {.node_name = node.name, .on_halt = catalog::exit_with_alarm, .waits_for_backup = node.role != Role::backup});
   for (std::string logged_alarm;; sleep_for(kAdmissionIntervalS)) {
     Result<File> alarm_file = File::open(alarm_path, O_WRONLY | O_CREAT);  // Before the check: see get_alarm_path.
-    Result<File> identity_file = enter_disk(disk, catalog);
+    Result<EnteredDisk> entered = enter_disk(disk, machine, catalog);
     Status status;
-    if (identity_file) {
+    if (entered) {
       status = remove_file(alarm_path);
     } else {
-      if (identity_file.error().code == ErrorCode::halted) catalog::exit_with_alarm(identity_file.error());
-      const std::string alarm = describe_unavailable_disk(disk, identity_file.error());
+      if (entered.error().code == ErrorCode::halted) catalog::exit_with_alarm(entered.error());
+      const std::string alarm = describe_unavailable_disk(disk, entered.error());
       if (std::exchange(logged_alarm, alarm) != alarm) spdlog::error("{}", alarm);
       status = raise_alarm(disk, alarm, catalog, std::move(alarm_file));
     }
     if (!status) spdlog::warn("cannot update the disk's alarm: {}", status.error().message);
-    if (identity_file) return std::move(*identity_file);
+    if (entered) return std::move(*entered);
   }
 }
 
@@ -91,8 +100,8 @@ Result<std::jthread> attach_disk(const fs::path& config_path, ClusterConfig& con
                                         node.name};
   arguments.insert(arguments.begin() + 1, subcommand.begin(), subcommand.end());
 
-  const auto identity_file =
-      std::make_shared<File>(wait_for_disk(*disk, config, node, get_alarm_path(cluster_directory, node.name)));
+  const auto entered = std::make_shared<EnteredDisk>(wait_for_disk(*disk, config, node, cluster_directory));
+  node.disk_generation = entered->generation;
   // The wait can outlast every member of `config`.
   if (const auto current = load_cluster_config(absolute_config_path);
       current && catalog::list_member_addresses(*current) != catalog::list_member_addresses(config)) {
@@ -106,7 +115,7 @@ Result<std::jthread> attach_disk(const fs::path& config_path, ClusterConfig& con
   }
   const fs::path identity_path = disk->directory / disk->get_identity_file_name();
   return run_periodically(kMonitorIntervalS, [=](const std::stop_token&) {
-    if (is_at_path(*identity_file, identity_path)) return;
+    if (is_at_path(entered->identity_file, identity_path)) return;
     spdlog::error("{} is no longer this disk's identity file; restarting to wait for the disk", identity_path.native());
     restart_process(arguments);
   });

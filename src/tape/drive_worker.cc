@@ -52,10 +52,12 @@ bool is_failure_confirmed(const Mount& mount, const TapeFinding& finding) {
 Status admit_tape(Mount& mount, bool will_write) {
   using Kind = TapeFinding::Kind;
   const catalog::TapeInfo& tape = mount.mounted.tape;
+  const auto incarnation = mount.context.membership.get_incarnation();
   const TapeFinding finding =
       FTA_TRY(check_tape(mount.drive, mount.context.config.cluster_id, mount.mounted, will_write));
   if (is_foreign_cartridge(mount.context, finding)) {
-    FTA_TRY(mount.call_blocking_drive(catalog::ReportForeignCartridge{tape.tape_id, tape.generation, true}));
+    FTA_TRY(
+        mount.call_blocking_drive(catalog::ReportForeignCartridge{tape.tape_id, tape.generation, true, incarnation}));
     return make_error(ErrorCode::fenced, "{}", finding.detail);
   }
   const bool has_conflict = finding.kind == Kind::catalog_conflict;
@@ -79,7 +81,7 @@ Status admit_tape(Mount& mount, bool will_write) {
     spdlog::error("tape {} has lost the data after position {}: mount_id={}: {}", tape.name, finding.intact_length,
                   mount.order.mount_id, finding.detail);
     FTA_TRY(mount.call_blocking_drive(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length,
-                                                              finding.kind == Kind::unreadable}));
+                                                              finding.kind == Kind::unreadable, incarnation}));
   }
   if (!will_write) return {};
   return make_error(finding.kind == Kind::other_tape ? ErrorCode::precondition_failed : ErrorCode::corrupt,

@@ -46,10 +46,12 @@ Result<int64_t> get_end_of_data(const LibraryConfig& library, const TapeInfo& ta
   return read_optional_file(get_tape_path(library.directory, tape.name), int64_t{0}, std::mem_fn(&File::get_size));
 }
 
-Status report_tail(catalog::Catalog& catalog, const LibraryConfig& library, const TapeInfo& tape) {
+Status report_tail(node::NodeContext& context, const LibraryConfig& library, const TapeInfo& tape) {
   const int64_t end_of_data = get_end_of_data(library, tape).value_or(0);
   if (end_of_data > tape.end_position && !tape.tail_since_s) {
-    FTA_TRY(catalog.call(catalog::ReportTapeTail{tape.tape_id, tape.generation, end_of_data}));
+    const auto incarnation = context.membership.get_incarnation();
+    FTA_TRY(
+        context.get_catalog().call(catalog::ReportTapeTail{tape.tape_id, tape.generation, end_of_data, incarnation}));
   }
   return {};
 }
@@ -197,14 +199,18 @@ Status resolve_catalog_conflict(node::NodeContext& context, TapeId tape_id, cons
 }
 
 Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
+  const auto incarnation = context.membership.get_incarnation();
   return visit_tapes(context.get_catalog(), library, [&](const TapeInfo& tape) -> Status {
     const TapeFinding finding = FTA_TRY(inspect_cartridge(context, library, tape));
     const auto error = finding.kind == Kind::inaccessible ? std::optional(finding.detail) : std::nullopt;
-    if (error != tape.scan_error) FTA_TRY(context.get_catalog().call(catalog::ReportScanError{tape.tape_id, error}));
+    if (error != tape.scan_error) {
+      FTA_TRY(context.get_catalog().call(catalog::ReportScanError{tape.tape_id, error, incarnation}));
+    }
     const bool is_foreign = is_foreign_cartridge(context, finding);
     if (is_foreign != tape.is_foreign && finding.kind != Kind::inaccessible) {
       if (is_foreign) spdlog::error("{}", finding.detail);
-      FTA_TRY(context.get_catalog().call(catalog::ReportForeignCartridge{tape.tape_id, tape.generation, is_foreign}));
+      FTA_TRY(context.get_catalog().call(
+          catalog::ReportForeignCartridge{tape.tape_id, tape.generation, is_foreign, incarnation}));
     }
     if (is_foreign) return {};
     if (finding.kind == TapeFinding::Kind::catalog_conflict) {
@@ -212,11 +218,11 @@ Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
     }
     if (finding.kind == Kind::inaccessible) spdlog::error("cannot scan tape {}: {}", tape.name, finding.detail);
     if (finding.kind == Kind::consistent || finding.kind == Kind::inaccessible) {
-      return report_tail(context.get_catalog(), library, tape);
+      return report_tail(context, library, tape);
     }
     spdlog::error("tape {} has lost data: {}", tape.name, finding.detail);
     FTA_TRY(context.get_catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, finding.intact_length,
-                                                               finding.kind == Kind::unreadable}));
+                                                               finding.kind == Kind::unreadable, incarnation}));
     return {};
   });
 }

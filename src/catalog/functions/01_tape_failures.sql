@@ -30,6 +30,7 @@ END $$;
 
 CREATE FUNCTION report_foreign_cartridge(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
+  IF is_reporter_fenced(request) THEN RETURN make_fenced_error('incarnation'); END IF;
   UPDATE tapes SET is_foreign = NOT is_foreign
   WHERE has_key(tape_id, (request->>'tape_id')::int) AND generation = (request->>'generation')::bigint
         AND is_foreign <> (request->'is_foreign')::boolean;
@@ -40,6 +41,7 @@ END $$;
 
 CREATE FUNCTION report_scan_error(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
+  IF is_reporter_fenced(request) THEN RETURN make_fenced_error('incarnation'); END IF;
   UPDATE tapes SET scan_error = request->>'error' WHERE has_key(tape_id, (request->>'tape_id')::int);
   RETURN '{}';
 END $$;

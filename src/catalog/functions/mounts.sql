@@ -197,6 +197,7 @@ END $$;
 CREATE FUNCTION report_tape_loss(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE new_length bigint := request->>'intact_length';
 BEGIN
+  IF is_reporter_fenced(request) THEN RETURN make_fenced_error('incarnation'); END IF;
   -- An old disk can hold deleted files that no total counts, so the tape is due for an erase even if it is scratch.
   -- An intact prefix stays where it is, because its pool may have no other space for it.
   UPDATE tapes
@@ -213,6 +214,7 @@ END $$;
 
 CREATE FUNCTION report_tape_tail(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
+  IF is_reporter_fenced(request) THEN RETURN make_fenced_error('incarnation'); END IF;
   UPDATE tapes SET tail_since_s = get_time()
   WHERE tape_id = (request->>'tape_id')::int AND end_position < (request->>'end_of_data')::bigint
         AND tail_since_s IS NULL

@@ -49,14 +49,15 @@ DECLARE
   has_replicas boolean;
 BEGIN
   PERFORM pg_advisory_xact_lock(node_name_lock_class, hashtext(request->>'name'));  -- A new node has no row to lock.
+  IF is_disk_superseded(request) THEN RETURN make_fenced_error('disk generation'); END IF;
   SELECT * INTO previous FROM nodes WHERE name = request->>'name' FOR UPDATE;
   IF (request->>'previous_incarnation')::bigint <> coalesce(previous.incarnation, 0)
      AND NOT EXISTS (SELECT FROM incarnations WHERE process_token = request->>'process_token') THEN
     RETURN jsonb_build_object('incarnation', coalesce(previous.incarnation, 0));
   END IF;
   SELECT * INTO ended FROM incarnations WHERE incarnation = previous.incarnation FOR UPDATE;
-  INSERT INTO incarnations (process_token, heartbeat_count, past_counters)
-  VALUES (request->>'process_token', coalesce(ended.heartbeat_count, 0) + 1,
+  INSERT INTO incarnations (process_token, library_name, heartbeat_count, past_counters)
+  VALUES (request->>'process_token', request->>'library', coalesce(ended.heartbeat_count, 0) + 1,
           sum_counters(ARRAY[ended.past_counters, ended.report->'counters']))
   ON CONFLICT DO NOTHING RETURNING * INTO started;
   IF FOUND THEN

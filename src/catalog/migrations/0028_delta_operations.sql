@@ -9,3 +9,7 @@ CREATE TABLE erased_suffixes (
   PRIMARY KEY (tape_id, last_batch_number, start_position)
 ) WITH (vacuum_truncate = off);
 CREATE INDEX ON erased_suffixes (last_batch_number);
+
+-- See DiskRecord in disk_operations.h.
+ALTER TABLE disks ADD machine text, ADD generation bigint NOT NULL DEFAULT 0;
+ALTER TABLE incarnations ADD library_name text;  -- Of a tape server. Null if it runs an earlier version.

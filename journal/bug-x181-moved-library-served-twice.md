@@ -1,0 +1,23 @@
+# X181: the former machine of a moved library served it too
+
+**Finder.** An independent black-box test of the operator's tools, run by a model.
+
+**Symptom.** Both libraries moved to new machines by a copy of their directories. The former machines later booted with their
+outdated inventory, and their tape servers joined beside the current ones. Two directories took writes under one set of tape
+names, and 14 of 60 files ended as `LOST`. A former buffer or backup node likewise displaced the current one.
+
+**Cause.** A copy keeps its `disk_id`, which was all that admission compared.
+
+**Fix.** The catalog records the machine that serves each disk, and a generation that increases when the machine or the
+`disk_id` changes. The directory records the location and generation of its last start. A directory that is still at that location,
+with a lower generation, is refused if the catalog names another machine. A copy has another location's record, so it
+takes over, which [fences the previous processes](bug-x182-replaced-disk-stays-in-use.md). The rule does not depend on
+liveness, so it holds while the current machine is down. An earlier version on the former machine is refused too.
+
+**Cost.** Two columns of `disks` and one small file in each directory. A superseded directory needs `replace-disk` to serve again.
+So does a copy from before the upgrade on another machine than the recorded one, because it looks like a former machine's.
+
+**Limit.** A superseded directory whose machine gets another address or cluster directory cannot be told from an older
+copy, which [is accepted](../docs/disks.md#moving-to-another-machine). It then serves alone.
+
+**Tests.** `tests/system/test_superseded_disks.py`, `tests/catalog/test_disk_generations.py`.

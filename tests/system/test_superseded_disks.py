@@ -1,0 +1,95 @@
+"""One machine at a time serves a library, a buffer node or a backup node, and a superseded directory stays unused."""
+
+import shutil
+
+import pytest
+
+from harness import wait_until
+from inventory_harness import FULL_HOST, Inventory
+from test_disk_identity import get_disk_alarms, replace_disk
+
+ENTRIES = {
+    "library": 'nodes = [{role = "tape", drives = 1}]\nlibraries = [{name = "moved", pool = "pool-1", tapes = 10}]',
+    "buffer": 'nodes = [{role = "buffer", name = "moved"}]',
+    "backup": 'nodes = [{role = "backup", name = "moved"}]'}
+FORMER, CURRENT = 2, 3
+
+
+def start_inventory(make_cluster, kind):
+    """The disk named `moved` is on the host FORMER. former.toml keeps that inventory."""
+    inventory = Inventory(make_cluster, 131, backup_nodes=int(kind == "backup"), backup_is_synchronous="false",
+                          tape_copies=1 + (kind == "library"))
+    inventory.entries = {0: FULL_HOST, 1: 'nodes = [{role = "buffer"}]', FORMER: ENTRIES[kind]}
+    inventory.start_hosts()
+    shutil.copy2(inventory.path, inventory.directory / "former.toml")
+    return inventory
+
+
+def assign_disk(inventory, source_index, target_index):
+    inventory.entries[target_index] = inventory.entries.pop(source_index)
+    inventory.write_file()
+
+
+def move_disk(inventory, source_index, target_index):
+    source, target = inventory.hosts[source_index], inventory.hosts[target_index]
+    source.down()
+    shutil.copytree(source.directory / "moved", target.directory / "moved", dirs_exist_ok=True)
+    assign_disk(inventory, source_index, target_index)
+    inventory.start_host(target_index, "--wait")
+
+
+def list_serving_hosts(inventory):
+    """Returns the indexes of those of FORMER and CURRENT that have a live node in the catalog."""
+    urls = [url for (url,) in inventory.hosts[0].query_catalog("SELECT url FROM nodes WHERE is_alive")]
+    return [index for index in (FORMER, CURRENT) if any(f"//{inventory.addresses[index]}:" in url for url in urls)]
+
+
+def check_former_host_is_refused(inventory):
+    inventory.start_host(FORMER, path=inventory.directory / "former.toml")
+    former = inventory.hosts[FORMER]
+    wait_until(lambda: FORMER in list_serving_hosts(inventory) or "moved" in get_disk_alarms(inventory.hosts[0]))
+    assert FORMER not in list_serving_hosts(inventory)
+    wait_until(lambda: "is superseded by" in former.get_nodes(is_current=True)[0]["detail"])
+
+
+@pytest.mark.parametrize("kind", ENTRIES)
+def test_former_machine_is_refused_until_the_directory_moves_back(make_cluster, kind):
+    inventory = start_inventory(make_cluster, kind)
+    move_disk(inventory, FORMER, CURRENT)
+    check_former_host_is_refused(inventory)
+    assert list_serving_hosts(inventory) == [CURRENT]
+    inventory.hosts[FORMER].down()
+    move_disk(inventory, CURRENT, FORMER)
+    wait_until(lambda: list_serving_hosts(inventory) == [FORMER])
+
+
+@pytest.mark.parametrize("has_location_record", [True, False])
+def test_former_machine_needs_replace_disk_even_while_the_current_one_is_down(make_cluster, has_location_record):
+    inventory = start_inventory(make_cluster, "library")
+    if not has_location_record:  # As an earlier version leaves the catalog and the directory.
+        inventory.hosts[0].query_catalog("UPDATE disks SET machine = NULL, generation = 0")
+        (inventory.hosts[FORMER].directory / "moved/library-location.json").unlink()
+    move_disk(inventory, FORMER, CURRENT)
+    inventory.hosts[CURRENT].down()
+    wait_until(lambda: not list_serving_hosts(inventory))
+    check_former_host_is_refused(inventory)
+    replace_disk(inventory.hosts[FORMER], "moved")
+    wait_until(lambda: list_serving_hosts(inventory) == [FORMER])
+
+
+def test_paused_tape_server_does_not_resume_on_a_replaced_disk(make_cluster):
+    inventory = start_inventory(make_cluster, "library")
+    host, former = inventory.hosts[0], inventory.hosts[FORMER]
+    former.run_fta("cluster", "pause", "host2-tape")
+    wait_until(lambda: not list_serving_hosts(inventory))
+    assign_disk(inventory, FORMER, CURRENT)
+    inventory.start_host(CURRENT)
+    replace_disk(inventory.hosts[CURRENT], "moved")
+    inventory.start_host(CURRENT, "--wait")
+    former.run_fta("cluster", "resume", "host2-tape")
+    wait_until(lambda: FORMER in list_serving_hosts(inventory) or not former.get_node("host2-tape", True)["pid"])
+    assert list_serving_hosts(inventory) == [CURRENT]
+    content = b"content of the new file"
+    host.write_file("/file", content)
+    host.wait_until_archived(["/file"])
+    assert any(content in path.read_bytes() for path in inventory.hosts[CURRENT].directory.glob("moved/*.tape"))
