@@ -247,6 +247,32 @@ TEST_F(PeersTest, StoresAndReadsAReplicaOfUnknownSize) {
   EXPECT_EQ(*read_content(*reader), content.substr(5, 700'000));
 }
 
+TEST_F(PeersTest, ReadsRangesThatStartAndEndAroundBlockBoundaries) {
+  const std::string content = make_content(2 * kBlockPayloadBytes + 1);
+  ASSERT_TRUE(store_replica(1, content));
+  const std::array<int64_t, 7> offsets = {0,
+                                          1,
+                                          kBlockPayloadBytes - 1,
+                                          kBlockPayloadBytes,
+                                          kBlockPayloadBytes + 1,
+                                          2 * kBlockPayloadBytes,
+                                          std::ssize(content)};
+  for (const int64_t offset : offsets) {
+    for (const int64_t end_offset : offsets) {
+      if (end_offset < offset) continue;
+      const ReadRequest request{ReplicaId{1}, make_record(content), offset, end_offset - offset};
+      EXPECT_TRUE(read_content(*peers.open_reader(node_id, url, request).value()).value() ==
+                  content.substr(offset, request.length));
+    }
+  }
+}
+
+TEST_F(PeersTest, RefusesAReaderThatDoesNotAcceptFrames) {
+  ASSERT_TRUE(store_replica(1, "content"));
+  const ReadRequest request{ReplicaId{1}, make_record("content"), 0, 1};
+  EXPECT_EQ(client.send({.url = url + kReplicaPath, .headers = {{kRequestHeader, format_json(request)}}})->status, 400);
+}
+
 TEST_F(PeersTest, StoresAReplicaOfAnySizeAsRanges) {
   int64_t id = 0;
   for (const int64_t size : {int64_t{1}, kSinkRangeBytes, kSinkRangeBytes + 1, 5 * kSinkRangeBytes - 1}) {

@@ -1,9 +1,11 @@
 #include "buffer/peers.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "buffer/parallel_sink.h"
-#include "buffer/replica_file.h"
+#include "buffer/transfer_frames.h"
 #include "node/addressing.h"
 
 namespace fta::buffer {
@@ -61,6 +63,8 @@ class Peers::Connection {
     return make_error(ErrorCode::unavailable, "buffer node {} answered before the end of the request", url_);
   }
 
+  const std::string& get_url() const { return url_; }
+
   Prober::StreamWatch watch;
   std::unique_ptr<http::Stream> stream;
 
@@ -114,29 +118,50 @@ class Peers::Sink final : public ReplicaSink {
 
 class Peers::Reader final : public ReplicaReader {
  public:
-  Reader(Peers& peers, const std::string& url, int64_t length, const AbandonCheck& should_abandon)
+  Reader(Peers& peers, const std::string& url, const ReadRequest& request, const AbandonCheck& should_abandon)
       : connection_(peers, url, should_abandon),
-        is_bulk_(length >= kMinBulkBytes),
-        buffer_bytes_(std::min(length, kBlockBytes)),
-        buffer_(std::make_unique_for_overwrite<char[]>(buffer_bytes_)) {}
+        is_bulk_(request.length >= kMinBulkBytes),
+        remainder_(request),
+        buffer_(std::make_unique_for_overwrite<char[]>(std::min(request.length, kBlockPayloadBytes) +
+                                                       kFrameChecksumBytes)) {
+    remainder_.accepts_frames = true;
+  }
 
-  Status open(NodeId node_id, const ReadRequest& request) {
-    FTA_TRY(connection_.open(node_id, "GET", kReplicaPath, request, std::mem_fn(&http::Client::open_download)));
+  Status open(NodeId node_id) {
+    FTA_TRY(connection_.open(node_id, "GET", kReplicaPath, remainder_, std::mem_fn(&http::Client::open_download)));
     if (connection_.stream->get_head().is_success()) return {};
     return connection_.read_refusal();
   }
 
   Result<std::string_view> read() override {
-    const auto read_block = [&] { return connection_.stream->read({buffer_.get(), buffer_bytes_}); };
-    const size_t byte_count = FTA_TRY(connection_.run_operation(read_block, is_bulk_));
+    const size_t payload_bytes = get_frame_payload_bytes(remainder_.offset, remainder_.length);
+    const auto read_frame = [&] {
+      return connection_.stream->read({buffer_.get(), payload_bytes + kFrameChecksumBytes});
+    };
+    const std::string_view frame(buffer_.get(), FTA_TRY(connection_.run_operation(read_frame, is_bulk_)));
     connection_.watch.record_received_data();
-    return std::string_view(buffer_.get(), byte_count);
+    if (frame.empty()) return frame;
+    const std::string_view payload = frame.substr(0, payload_bytes);
+    const FrameChecksum checksum = compute_frame_checksum(remainder_.file.file_id, remainder_.offset, payload);
+    if (!std::ranges::equal(frame.substr(payload.size()), checksum)) return reject_frame();
+    remainder_.offset += std::ssize(payload);
+    remainder_.length -= std::ssize(payload);
+    return payload;
   }
 
  private:
+  // Not `corrupt`: the sender has verified the block, so its replica is intact.
+  tl::unexpected<Error> reject_frame() const {
+    auto error = make_error(ErrorCode::unavailable,
+                            "the bytes at offset {} from buffer node {} fail their CRC32C; check the network",
+                            remainder_.offset, connection_.get_url());
+    spdlog::warn("file_id={} {}", remainder_.file.file_id, error.value().message);
+    return error;
+  }
+
   Connection connection_;
   const bool is_bulk_;
-  const size_t buffer_bytes_;
+  ReadRequest remainder_;
   const std::unique_ptr<char[]> buffer_;
 };
 
@@ -158,8 +183,8 @@ Result<std::unique_ptr<ReplicaSink>> Peers::open_sink(NodeId node_id, const std:
 Result<std::unique_ptr<ReplicaReader>> Peers::open_reader(NodeId node_id, const std::string& url,
                                                           const ReadRequest& request,
                                                           const AbandonCheck& should_abandon) {
-  auto reader = std::make_unique<Reader>(*this, url, request.length, should_abandon);
-  FTA_TRY(reader->open(node_id, request));
+  auto reader = std::make_unique<Reader>(*this, url, request, should_abandon);
+  FTA_TRY(reader->open(node_id));
   return reader;
 }
 

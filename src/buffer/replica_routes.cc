@@ -1,5 +1,7 @@
 #include "buffer/replica_routes.h"
 
+#include "buffer/transfer_frames.h"
+
 namespace fta::buffer {
 namespace {
 
@@ -49,10 +51,18 @@ Status receive_range(RangeAssemblers& assemblers, http::Exchange& exchange) {
 
 Status send_replica(LocalReplicas& local, http::Exchange& exchange) {
   const ReadRequest request = FTA_TRY(parse_request<ReadRequest>(exchange));
+  if (!request.accepts_frames) {
+    return make_error(ErrorCode::invalid_argument, "accepts_frames is false: the reading node runs an earlier version");
+  }
   const auto reader = FTA_TRY(local.open_reader(request));
   std::string_view part = FTA_TRY(reader->read());  // A bad first block still gets a proper error response.
-  FTA_TRY(exchange.begin_response(200, {}, request.is_partial ? std::nullopt : std::optional(request.length)));
-  for (; !part.empty(); part = FTA_TRY(reader->read())) FTA_TRY(exchange.write(part));
+  const int64_t framed_length = get_framed_length(request.offset, request.length);
+  FTA_TRY(exchange.begin_response(200, {}, request.is_partial ? std::nullopt : std::optional(framed_length)));
+  for (int64_t offset = request.offset; !part.empty(); part = FTA_TRY(reader->read())) {
+    const FrameChecksum checksum = compute_frame_checksum(request.file.file_id, offset, part);
+    FTA_TRY(exchange.write(std::array{part, std::string_view(checksum.data(), checksum.size())}));
+    offset += std::ssize(part);
+  }
   return {};
 }
 

@@ -11,7 +11,7 @@ namespace fta::buffer {
 Status receive_replica(LocalReplicas& local, RangeAssemblers& assemblers, http::Exchange& exchange);
 Status receive_range(RangeAssemblers& assemblers, http::Exchange& exchange);
 
-// Sends verified bytes, and aborts the connection at a bad block.
+// Sends verified bytes as in transfer_frames.h, and aborts the connection at a bad block.
 Status send_replica(LocalReplicas& local, http::Exchange& exchange);
 
 // Answers `100 Continue` once it has a reference on the replica, and keeps that until the request ends.

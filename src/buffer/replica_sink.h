@@ -51,7 +51,8 @@ struct ReadRequest {
   int64_t length = 0;
   // The replica is still being written: the range ends early with the last block in its file, and takes no reference.
   bool is_partial = false;
-  FTA_FIELDS(ReadRequest, replica_id, file, offset, length, is_partial)
+  bool accepts_frames = false;  // Set by Peers. An earlier version would take the checksums for content.
+  FTA_FIELDS(ReadRequest, replica_id, file, offset, length, is_partial, accepts_frames)
 };
 
 // Holds a reservation. Destroying it before finish() stores nothing. After an error it can only be destroyed.

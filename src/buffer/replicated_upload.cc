@@ -85,6 +85,7 @@ Status ReplicatedUpload::apply_to_sinks(size_t first_index, const Operation& ope
 Status ReplicatedUpload::write(std::string_view data) {
   if (data.empty()) return {};
   FTA_TRY(length_.add_bytes(std::ssize(data)));
+  adler32_ = compute_adler32(data, adler32_);
   return apply_to_sinks(remote_index_, [&](ReplicaSink& sink) { return sink.write(data); });
 }
 
@@ -98,8 +99,8 @@ Result<FileRecord> ReplicatedUpload::finish() {
   }));
   if (replacement_) records.push_back(FTA_TRY(replacement_->finish(records.front())));
   FTA_CHECK(records.size() == kReplicaCount);
-  if (records[0].size != records[1].size || records[0].adler32 != records[1].adler32) {
-    return make_error(ErrorCode::corrupt, "the replicas of file {} differ in size or Adler-32", file_id_);
+  if (records[0].size != records[1].size || records[0].adler32 != adler32_ || records[1].adler32 != adler32_) {
+    return make_error(ErrorCode::corrupt, "a replica of file {} differs from the upload in size or Adler-32", file_id_);
   }
   return records.front();
 }

@@ -3,6 +3,7 @@
 
 #include "buffer/replica_replacement.h"
 #include "buffer/upload.h"
+#include "common/checksum.h"
 
 namespace fta::buffer {
 
@@ -34,6 +35,7 @@ class ReplicatedUpload final : public Upload {
   ReplicaRouter& router_;
   const FileId file_id_;
   LengthCheck length_;
+  uint32_t adler32_ = kInitialAdler32;  // Of the bytes before any transfer, which can corrupt both replicas alike.
   std::vector<catalog::ReplicaLocation> locations_;
   std::array<std::string, kReplicaCount> failure_domains_;
   std::array<bool, kReplicaCount> was_slow_{};  // Already at the placement, which then had no better node.

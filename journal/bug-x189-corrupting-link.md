@@ -1,0 +1,21 @@
+# X189: a link between two nodes can change the bytes of a read or an upload
+
+**Found by.** An independent black-box test of the core, run by a model. The upload's case was found during the fix.
+
+**How it showed.** A relay between a gateway and the node with the replica flipped one bit. A range got 206 with wrong
+bytes, and a whole file was cut short only after the wrong byte. An upload without a `Digest` got 201 if both of its
+replicas were remote and had the same error.
+
+**Cause.** The sending node verified each block, and sent it without a checksum. The receiver checked only the Adler-32
+of a whole file, at its end. A gateway compared the two replicas of an upload only with each other.
+
+**Fix.** Each block's part of a range is followed by a CRC32C that also covers the file id and the offset, so a corrupted
+request is detected too. `Peers::Reader`, which serves every remote read (downloads, pushes, archival and copies), checks
+it before it returns the part. A mismatch counts as a failed connection, so the read continues from the next replica.
+A gateway computes an upload's Adler-32 itself, and both replicas must match it.
+
+**Cost.** 4 bytes for each block, and a CRC32C on both nodes; an Adler-32 on the gateway for each upload. The protocol
+changes: nodes of this and an earlier version cannot read from each other, and get errors, not wrong bytes. An upgrade
+already stops the whole cluster.
+
+**Test.** `tests/system/test_corrupting_links.py`, and `PeersTest` in `local_replicas_test.cc`.
