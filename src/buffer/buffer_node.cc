@@ -20,6 +20,7 @@ namespace fta::buffer {
 namespace {
 
 constexpr double kHangCheckIntervalS = 0.5;
+constexpr double kFreeSpaceIntervalS = 0.5;
 constexpr double kPinTransferIntervalS = 1;
 constexpr double kMaxAnnouncementDelayS = 30;  // From a plan of the leader until the node list has its headroom.
 
@@ -172,6 +173,7 @@ struct BufferNode::Parts {
   std::optional<StateFollower> follower;
   std::optional<Repairer> repairer;
   std::jthread readiness_updater;
+  std::jthread free_space_updater;  // Not the heartbeat's thread, because the file system can hang.
   std::jthread pin_balancer;
 };
 
@@ -187,6 +189,10 @@ Result<std::unique_ptr<BufferNode>> BufferNode::start(node::NodeContext& context
   parts->repairer.emplace(context, parts->local, parts->client);
   parts->readiness_updater = run_periodically(0, [&node = *parts](const std::stop_token& stop) {
     if (sleep_for(kHangCheckIntervalS, stop)) node.update_readiness();
+  });
+  parts->free_space_updater = run_periodically(kFreeSpaceIntervalS, [&local = parts->local](const std::stop_token&) {
+    local.table.set_file_system_free_bytes(
+        local.hang_detector.watch_operation([&] { return local.store.read_free_bytes(); }));
   });
   parts->pin_balancer = run_periodically(kPinTransferIntervalS, [&node = *parts](const std::stop_token& stop) {
     if (const Status status = transfer_excess_pins(node.local, node.client.get_router(), stop); !status) {

@@ -207,4 +207,11 @@ Status ReplicaStore::probe_disk() const {
   return file.sync();
 }
 
+std::optional<int64_t> ReplicaStore::read_free_bytes() const {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(directory_, error);
+  if (error || space.capacity == 0) return std::nullopt;
+  return std::min<uintmax_t>(space.available, std::numeric_limits<int64_t>::max());
+}
+
 }  // namespace fta::buffer

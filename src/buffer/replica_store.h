@@ -67,6 +67,9 @@ class ReplicaStore {
   // Writes, syncs and unlinks one block, to test the disk.
   Status probe_disk() const;
 
+  // The free space of the file system. Empty if it does not report any size.
+  std::optional<int64_t> read_free_bytes() const;
+
  private:
   struct Shard {
     std::atomic<int64_t> request_count = 0;

@@ -182,6 +182,12 @@ void ReplicaTable::record_full_disk(int64_t unwritten_bytes) {
   disk_limit_expires_at_s_ = get_monotonic_s() + kDiskLimitLifetimeS;
 }
 
+void ReplicaTable::set_file_system_free_bytes(std::optional<int64_t> free_bytes) {
+  const std::lock_guard lock(mutex_);
+  const int64_t capacity_bytes = ledger_.get_capacity_bytes();
+  file_system_limit_bytes_ = used_bytes_ + std::min(free_bytes.value_or(capacity_bytes), capacity_bytes);
+}
+
 int64_t ReplicaTable::get_usable_bytes() const {
   const int64_t capacity_bytes = ledger_.get_capacity_bytes();
   return get_monotonic_s() < disk_limit_expires_at_s_ ? std::min(disk_limit_bytes_, capacity_bytes) : capacity_bytes;
@@ -382,12 +388,13 @@ void ReplicaTable::expire_repack_headroom() {
 
 catalog::BufferReport ReplicaTable::get_report() const {
   const std::lock_guard lock(mutex_);
+  const int64_t storable_bytes = std::max<int64_t>(file_system_limit_bytes_ - ledger_.get_total_held_bytes(), 0);
   return {.capacity_bytes = ledger_.get_capacity_bytes(),
           .used_bytes = used_bytes_,
           .ingest_bytes = ledger_.get_held_bytes(SpaceClass::ingest),
           .recall_bytes = ledger_.get_held_bytes(SpaceClass::recall),
           .repack_bytes = ledger_.get_held_bytes(SpaceClass::repack),
-          .ingest_available_bytes = ledger_.get_available_bytes(SpaceClass::ingest),
+          .ingest_available_bytes = std::min(ledger_.get_available_bytes(SpaceClass::ingest), storable_bytes),
           .recall_available_bytes = ledger_.get_available_bytes(SpaceClass::recall),
           .repack_available_bytes = ledger_.get_available_bytes(SpaceClass::repack),
           .recall_limit_bytes = ledger_.get_limit_bytes(SpaceClass::recall),

@@ -4,6 +4,7 @@
 #include <boost/intrusive/list.hpp>
 #include <condition_variable>
 #include <deque>
+#include <limits>
 #include <mutex>
 #include <optional>
 #include <stop_token>
@@ -74,6 +75,8 @@ class ReplicaTable {
   // The file system is full, and has not stored up to `unwritten_bytes` of the allocated bytes. For a while, eviction
   // treats what it did store as the capacity. Admission does not, because the file system may gain space.
   void record_full_disk(int64_t unwritten_bytes);
+  // Limits ingest_available_bytes in the report to `free_bytes` plus what eviction can free. Empty for no limit.
+  void set_file_system_free_bytes(std::optional<int64_t> free_bytes);
 
   // Keeps a complete replica on the disk until release_reference. Waits for the outcome of its eviction, if one is in
   // progress. Errors: not_on_disk, timeout.
@@ -155,6 +158,7 @@ class ReplicaTable {
   int64_t unlink_error_count_ = 0;
   int64_t disk_limit_bytes_ = 0;  // See record_full_disk.
   double disk_limit_expires_at_s_ = 0;
+  int64_t file_system_limit_bytes_ = std::numeric_limits<int64_t>::max();  // The payload that it can hold.
 };
 
 }  // namespace fta::buffer

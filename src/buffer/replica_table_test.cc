@@ -29,6 +29,20 @@ class ReplicaTableTest : public testing::Test {
   ReplicaTable table{SpaceLedger(1000, {600, 70, 30})};
 };
 
+TEST_F(ReplicaTableTest, ReportsNoMoreIngestSpaceThanTheFileSystemCanProvide) {
+  table.insert(make_key(1), 100, ReplicaState::ingest);
+  table.insert(make_key(2), 20, ReplicaState::cached);
+  const int64_t ledger_bytes = table.get_report().ingest_available_bytes;
+  table.set_file_system_free_bytes(50);
+  EXPECT_EQ(table.get_report().ingest_available_bytes, 70);
+  ASSERT_TRUE(table.reserve_replica(make_key(3), SpaceClass::ingest, 60));
+  EXPECT_EQ(table.get_report().ingest_available_bytes, 10);
+  ASSERT_TRUE(table.extend_reservation(ReplicaId{3}, 90));
+  EXPECT_EQ(table.get_report().ingest_available_bytes, 0);
+  table.set_file_system_free_bytes(std::nullopt);
+  EXPECT_EQ(table.get_report().ingest_available_bytes, ledger_bytes - 90);
+}
+
 TEST_F(ReplicaTableTest, EvictsRequestedThenSpareThenLeastRecentlyUsed) {
   table.insert(make_key(1), 100, ReplicaState::cached);
   table.insert(make_key(2), 100, ReplicaState::cached);

@@ -1,16 +1,72 @@
 """The space that the status offers to uploads is space that they can get."""
 
+import os
+import shutil
+import subprocess
+
 import pytest
 
 from harness import check_problem, wait_until
 
+FILE_SYSTEM_BYTES = 20 << 20
+FILE_BYTES = 2_000_000
 
-@pytest.mark.settings(catalog_members=1)
+
+def get_available_bytes(cluster):
+    return cluster.run_fta_json("status")["buffer"]["ingest_available_bytes"]
+
+
+@pytest.fixture
+def small_directories(cluster):
+    """Puts each buffer node's replicas on a file system of FILE_SYSTEM_BYTES."""
+    names = cluster.get_node_names("buffer")
+    cluster.kill(*names)
+    directories = []
+    try:
+        for name in names:
+            directory = cluster.get_data_directory(name)
+            saved_directory = shutil.copytree(directory, cluster.directory / f"saved-{name}")
+            if subprocess.call(["mount", "-t", "tmpfs", "-o", f"size={FILE_SYSTEM_BYTES}", "tmpfs", directory]) != 0:
+                pytest.skip("mounting a tmpfs needs root")
+            directories.append(directory)
+            shutil.copytree(saved_directory, directory, dirs_exist_ok=True)
+        cluster.up()
+        yield directories
+    finally:
+        cluster.kill(*names)
+        for directory in directories:
+            subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.mark.settings(catalog_members=1, buffer_capacity_bytes="10MB")
 def test_space_of_a_single_failure_domain_is_not_available(cluster):
-    def get_available_bytes():
-        return cluster.run_fta_json("status")["buffer"]["ingest_available_bytes"]
-    wait_until(lambda: get_available_bytes() > 2e9)
+    wait_until(lambda: get_available_bytes(cluster) > 5e6)
     cluster.run_fta("node", "drain", "buffer-1", "buffer-2")
     wait_until(lambda: not cluster.put("/file", b"content").ok)
     check_problem(cluster.put("/file", b"content"), 507, "failure domains")
-    assert get_available_bytes() == 0
+    assert get_available_bytes(cluster) == 0
+
+
+@pytest.mark.settings(catalog_members=1, buffer_nodes=2, buffer_capacity_bytes="1GB")
+def test_available_space_follows_file_systems_below_the_capacity(cluster, small_directories):
+    def wait_for_bytes_per_node(min_bytes, max_bytes):
+        wait_until(lambda: 2 * min_bytes <= get_available_bytes(cluster) <= 2 * max_bytes,
+                   description=f"{min_bytes} to {max_bytes} available bytes per node")
+
+    cluster.run_fta("drive", "down", "--all")
+    wait_for_bytes_per_node(FILE_SYSTEM_BYTES - FILE_BYTES, FILE_SYSTEM_BYTES)
+    for directory in small_directories:
+        (directory / "other-data").write_bytes(bytes(FILE_SYSTEM_BYTES // 2))
+    wait_for_bytes_per_node(4 * FILE_BYTES, FILE_SYSTEM_BYTES // 2)
+
+    paths = [f"/{index}" for index in range(FILE_SYSTEM_BYTES // 2 // FILE_BYTES)]
+    for path in paths:
+        cluster.write_file(path, os.urandom(FILE_BYTES))
+    assert cluster.put("/refused", os.urandom(FILE_BYTES)).status_code == 507
+    wait_until(lambda: not cluster.list_alarm_sources("refuses writes"))
+    wait_for_bytes_per_node(1, FILE_BYTES - 1)
+
+    for directory in small_directories:
+        (directory / "other-data").unlink()
+    wait_for_bytes_per_node(FILE_SYSTEM_BYTES // 2, FILE_SYSTEM_BYTES // 2 + FILE_BYTES)
+    cluster.write_file("/accepted", os.urandom(FILE_BYTES))
