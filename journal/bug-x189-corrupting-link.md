@@ -14,8 +14,9 @@ request is detected too. `Peers::Reader`, which serves every remote read (downlo
 it before it returns the part. A mismatch counts as a failed connection, so the read continues from the next replica.
 A gateway computes an upload's Adler-32 itself, and both replicas must match it.
 
-**Cost.** 4 bytes for each block, and a CRC32C on both nodes; an Adler-32 on the gateway for each upload. The protocol
-changes: nodes of this and an earlier version cannot read from each other, and get errors, not wrong bytes. An upgrade
-already stops the whole cluster.
+**Cost.** 4 bytes for each block, a CRC32C on both nodes, and an Adler-32 on the gateway for each upload. In two runs of
+release builds on a busy machine, with a 262 MB file in tmpfs, the two nodes took 1.43 and 1.55 CPU seconds per GB of a
+proxied range, against 1.28 and 1.43 before. The change for uploads was within the noise. The protocol changes: nodes of
+this and an earlier version cannot read from each other, and get errors. An upgrade already stops the whole cluster.
 
 **Test.** `tests/system/test_corrupting_links.py`, and `PeersTest` in `local_replicas_test.cc`.
