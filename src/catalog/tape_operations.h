@@ -95,7 +95,10 @@ struct RegisterDrives {
   int tape_count = 0;
   int64_t tape_capacity_bytes = 0;
   std::vector<std::string> drive_names;
-  FTA_FIELDS(RegisterDrives, incarnation, library, failure_domain, pool, tape_count, tape_capacity_bytes, drive_names)
+  // The drives are out of service from the node's registration until a call without this flag.
+  bool is_starting = false;
+  FTA_FIELDS(RegisterDrives, incarnation, library, failure_domain, pool, tape_count, tape_capacity_bytes, drive_names,
+             is_starting)
 };
 
 struct DriveStatus {
@@ -104,7 +107,7 @@ struct DriveStatus {
   TapeId loaded_tape_id;
   int64_t head_position = 0;
   DriveActivity activity = DriveActivity::idle;
-  bool is_faulty = false;  // Its server has taken it out of service after repeated errors.
+  bool is_faulty = false;  // Its server is starting, or has taken it out of service after repeated errors.
   FTA_FIELDS(DriveStatus, drive_id, sequence_number, loaded_tape_id, head_position, activity, is_faulty)
 };
 

@@ -216,9 +216,13 @@ Result<std::unique_ptr<TapeServer>> start_tape_server(node::NodeContext& context
   for (int index = 0; index < context.node.drive_count; ++index) {
     request.drive_names.push_back(get_drive_name(context.node, index));
   }
-  const auto registration =
-      FTA_TRY(catalog::retry_while_unavailable([&] { return context.get_catalog().call(request); }));
+  const auto register_drives = [&](bool is_starting) {
+    request.is_starting = is_starting;
+    return catalog::retry_while_unavailable([&] { return context.get_catalog().call(request); });
+  };
+  FTA_TRY(register_drives(true));
   FTA_TRY(catalog::retry_while_unavailable([&] { return ensure_library_scan(context, *library, started_at_s); }));
+  const auto registration = FTA_TRY(register_drives(false));  // Only now, because the scan can hang on the disk.
   add_cartridge_lock_route(context, *library);
   add_extraction_route(context, *library);
   node::add_audit_route(context, [&context, library](bool is_deep, const std::stop_token& stop) {

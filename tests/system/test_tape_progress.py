@@ -154,3 +154,18 @@ def test_server_that_is_cut_off_from_the_buffer_gives_up_its_work(cluster, work)
         assert not cluster.list_alarm_sources("repeated errors")
     wait_until(lambda: not cluster.list_alarm_sources("cannot reach"))
     wait_until(lambda: {drive["state"] for drive in cluster.run_fta_json("drive", "ls")} == {"up"})
+
+
+@pytest.mark.settings(libraries=2, tape_copies=2, tape_servers=2, drives=2)
+def test_server_whose_start_hangs_on_its_disk_gets_no_mount(cluster):
+    write_evicted_file(cluster, "/file")
+    cluster.kill("tape-0")
+    wait_until(lambda: cluster.run_fta_json("drive", "ls")[0]["state"] == "offline")
+    with cluster.arm_fault_point("disk.read_error", "pause", node_names=["tape-0"]) as pause:
+        cluster.start("tape-0")
+        pause.wait_until_reached()
+        wait_until(lambda: cluster.run_fta_json("drive", "ls")[0]["state"] != "offline")
+        assert [drive["state"] for drive in cluster.run_fta_json("drive", "ls")] == ["faulty", "up"]
+        assert cluster.recall(["/file"]) == {"/file": CONTENT}
+    cluster.wait_until_healthy("tape-0")
+    assert [drive["state"] for drive in cluster.run_fta_json("drive", "ls")] == ["up", "up"]

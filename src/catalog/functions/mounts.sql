@@ -23,10 +23,20 @@ BEGIN
        generate_series(1, tape_count) number;
 END $$;
 
+-- A new process runs no mount before its scan of the library. See RegisterDrives::is_starting.
+CREATE FUNCTION suspend_starting_drives() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE drives SET is_faulty = true WHERE node_id = NEW.node_id;
+  RETURN NULL;
+END $$;
+CREATE TRIGGER on_tape_server_restart AFTER UPDATE OF incarnation ON nodes FOR EACH ROW
+  WHEN (NEW.role = 'tape' AND NEW.incarnation <> OLD.incarnation) EXECUTE FUNCTION suspend_starting_drives();
+
 CREATE FUNCTION register_drives(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   node int;
   drive_names text[] := to_text_array(request->'drive_names');
+  is_starting boolean := request @> '{"is_starting": true}';
   library libraries;
   refusal jsonb;
 BEGIN
@@ -54,8 +64,11 @@ BEGIN
     AND (SELECT name <> ALL (drive_names) OR library_id <> library.library_id FROM drives
          WHERE drive_id = mounts.drive_id)));
   DELETE FROM drives WHERE node_id = node AND name <> ALL (drive_names);
-  INSERT INTO drives (name, node_id, library_id) SELECT unnest(drive_names), node, library.library_id
+  INSERT INTO drives (name, node_id, library_id, is_faulty)
+  SELECT unnest(drive_names), node, library.library_id, is_starting
   ON CONFLICT (name) DO UPDATE SET node_id = node, library_id = library.library_id;
+  -- A late attempt changes no status that the server has reported since.
+  UPDATE drives SET is_faulty = false WHERE node_id = node AND is_faulty AND sequence_number = 0 AND NOT is_starting;
   RETURN jsonb_build_object('library_id', library.library_id, 'drive_ids', ARRAY(
     SELECT (SELECT drive_id FROM drives WHERE name = drive_name) FROM unnest(drive_names) drive_name));
 END $$;
