@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <utility>
+
 #include "common/fault_point.h"
 #include "common/progress.h"
 
@@ -77,7 +79,7 @@ Status SimulatedDrive::complete_load() {
   state_ = FTA_TRY(read_cartridge_state(memory_file_));
   const double recovery_s = state_.head_position ? get_locate_s(*state_.head_position) + settings_.unmount_s : 0;
   FTA_TRY(complete_command(start_s, recovery_s));
-  position_ = stored_position_ = writeback_position_ = cached_position_ = 0;
+  position_ = stored_position_ = writeback_position_ = cached_position_ = unsynced_bytes_ = 0;
   is_directory_synced_ = false;
   const double load_start_s = clock_.get_time_s();
   FTA_TRY(store_head_position(0));
@@ -138,6 +140,7 @@ Status SimulatedDrive::write(std::string_view data) {
   }
   FTA_TRY(erase());
   FTA_TRY(tape_file_.write_at(position_, data));
+  unsynced_bytes_ += std::ssize(data);
   if (!data.empty() && is_fault_injected("drive.corrupt_write")) {
     const size_t index = data.size() / 2;
     FTA_TRY(
@@ -165,7 +168,10 @@ Status SimulatedDrive::erase() {
 
 Status SimulatedDrive::flush() {
   const double start_s = clock_.get_time_s();
-  FTA_TRY(tape_file_.sync());
+  {
+    const ExpectedWait wait(static_cast<double>(std::exchange(unsynced_bytes_, 0)) / kMinDiskBytesPerS);
+    FTA_TRY(tape_file_.sync());
+  }
   if (!is_directory_synced_) FTA_TRY(sync_directory(library_directory_));
   is_directory_synced_ = true;
   FTA_TRY(complete_command(start_s, settings_.flush_s));

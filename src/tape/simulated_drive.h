@@ -67,6 +67,7 @@ class SimulatedDrive final : public TapeDrive {
   int64_t stored_position_ = 0;     // The head position in the cartridge memory.
   int64_t writeback_position_ = 0;  // The kernel has been told to write out the bytes before it.
   int64_t cached_position_ = 0;     // It has been told to drop those that the head streamed past before this one.
+  int64_t unsynced_bytes_ = 0;
   bool is_directory_synced_ = false;
   mutable std::mutex state_mutex_;
   CartridgeState state_;

@@ -1,4 +1,8 @@
+#include <fstream>
+#include <future>
+
 #include "common/fault_point.h"
+#include "common/progress.h"
 #include "tape/test_support.h"
 
 namespace fta::tape {
@@ -22,6 +26,31 @@ TEST_F(SimulatedDriveTest, ChargesEveryCommand) {
   ASSERT_TRUE(drive->unload());
   EXPECT_NEAR(take_elapsed_s(), 2 + 5, kToleranceS);
 }
+
+#ifdef FTA_FAULT_INJECTION
+TEST_F(SimulatedDriveTest, SyncIsExemptFromTheWatchdogInProportionToItsBytes) {
+  const auto drive = make_drive();
+  const std::string data(static_cast<size_t>(2 * kMinDiskBytesPerS), 'x');
+  ASSERT_TRUE(drive->load("T", std::ssize(data), 0, {}));
+  ASSERT_TRUE(drive->write(data));
+  set_fault_directory(directory);
+  const std::string fault_path = directory / "disk.sync_error";
+  for (const int expected_tick_count : {1, 3}) {  // The second flush has nothing to write.
+    std::filesystem::remove(fault_path + ".reached");
+    std::ofstream(fault_path) << "pause";
+    auto flush = std::async(std::launch::async, [&] {
+      const ProgressWatch watch("a drive", Waits::exempt);
+      return drive->flush();
+    });
+    while (!std::filesystem::exists(fault_path + ".reached")) flush.wait_for(Seconds(0.01));
+    advance_watches();
+    advance_watches();
+    EXPECT_EQ(advance_watches().value_or(WatchedWork{}).tick_count, expected_tick_count);
+    std::filesystem::remove(fault_path);
+    EXPECT_TRUE(flush.get());
+  }
+}
+#endif
 
 TEST_F(SimulatedDriveTest, IdleTimeEarnsNoCredit) {
   const auto drive = make_loaded_drive();
