@@ -76,8 +76,11 @@ def test_read_outage_of_the_library_costs_no_copy(cluster):
     unload_drives(cluster)
     with cluster.arm_fault_point("drive.read_error", "error", "tape"):
         cluster.run_fta("drive", "up", "--all")
-        cluster.stage(["/file"])
+        request_id = cluster.stage(["/file"])
         wait_until(lambda: count_log_lines(cluster, f"mount of tape {tape} in drive") >= 4, description="failed mounts")
+        # They fail the recall job, and with it every request that joins it before then.
+        wait_until(lambda: cluster.get_stage_status(request_id)["files"][0]["state"] == "FAILED")
+        wait_until(lambda: not cluster.query_catalog("TABLE mounts"))
         assert cluster.get_locality("/file") == "TAPE"
     assert cluster.recall(["/file"]) == {"/file": CONTENT}
     assert list_tapes(cluster, "/file") == [tape]
