@@ -51,6 +51,15 @@ std::string find_disk_fault(const NodeStatus& node, bool should_sync) {
                      std::generic_category().message(error_number));
 }
 
+// Returns "" unless the node.json of a stopped `node` is malformed.
+std::string find_state_file_fault(const NodeStatus& node) {
+  if (node.pid != 0) return "";
+  const std::filesystem::path path = std::filesystem::path(node.data_directory) / "node.json";
+  const Result<std::string> text = read_file(path);
+  if (!text || parse_json(*text)) return "";
+  return fmt::format("{} {} is damaged. Delete it; see docs/backup.md", kDiskFaultPrefix, path.native());
+}
+
 }  // namespace
 
 Result<std::string> get_admin_token(const ClusterConfig& config, const std::string& previous_token,
@@ -161,8 +170,9 @@ bool Host::is_blocked_by_disk(const NodeStatus& node) const {
   return !find_disk_fault(node, /*should_sync=*/false).empty();
 }
 
-bool Host::record_sync_fault(const NodeStatus& node) const {
-  const std::string fault = find_disk_fault(node, /*should_sync=*/true);
+bool Host::record_start_fault(const NodeStatus& node) const {
+  std::string fault = find_disk_fault(node, /*should_sync=*/true);
+  if (fault.empty()) fault = find_state_file_fault(node);
   return !fault.empty() && replace_file(disk::get_alarm_path(directory_, node.name), fault);
 }
 

@@ -219,7 +219,7 @@ class Startup {
 
   Status check_processes() {
     host_.scan_processes();
-    std::erase_if(started_nodes_, [&](const NodeStatus* node) { return host_.record_sync_fault(*node); });
+    std::erase_if(started_nodes_, [&](const NodeStatus* node) { return host_.record_start_fault(*node); });
     for (const NodeStatus* node : started_nodes_) {
       if (node->pid == 0)
         return make_error(ErrorCode::internal, "{} has exited. {}", node->name, read_log_excerpt(*node));

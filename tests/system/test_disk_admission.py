@@ -60,6 +60,21 @@ def test_disk_that_fails_only_at_a_sync_keeps_only_its_member_down(cluster, tmp_
     assert cluster.up().get_node(name, True)["pid"]
 
 
+@pytest.mark.settings(backup_nodes=2)
+def test_damaged_state_file_keeps_only_its_node_down(cluster):
+    names = ["backup-1", "buffer-2", "scheduler-1"]
+    paths = [cluster.get_data_directory(name) / "node.json" for name in names]
+    cluster.down()
+    for path in paths:
+        path.write_bytes(bytes(100))
+    cluster.up().write_file("/file", b"content")
+    assert {node["name"]: "node.json is damaged" in node["detail"]
+            for node in cluster.get_nodes(is_current=True) if not node["pid"]} == dict.fromkeys(names, True)
+    for path in paths:
+        path.unlink()
+    assert all(node["pid"] for node in cluster.up().get_nodes(is_current=True))
+
+
 needs_mount_namespace = pytest.mark.skipif(
     subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0,
     reason="needs a mount namespace")

@@ -1,0 +1,14 @@
+# X176: one damaged `node.json` kept all nodes of its machine down
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**Symptom.** With that file zeroed on one node, every `up` failed and stopped the other nodes.
+
+**Cause.** The node exits, because it could not detect an older catalog, and `up` treats any exit at the start as its own failure.
+
+**Fix.** After such an exit, `up` reads the file. If it is not JSON, `up` records that for `cluster status`, with the remedy, and goes on.
+The node does not replace the file by itself, because it could then run on an older catalog.
+
+**Cost.** None.
+
+**Test.** `test_damaged_state_file_keeps_only_its_node_down`.
