@@ -7,6 +7,7 @@
 #include "tape/cartridge_files.h"
 #include "tape/cartridge_reader.h"
 #include "tape/segment_check.h"
+#include "tape/tape_check.h"
 
 namespace fta::launcher {
 namespace {
@@ -130,7 +131,16 @@ std::set<fs::path> list_tape_paths(const fs::path& library_directory) {
   return paths;
 }
 
-Status accept_tape(const fs::path& path, catalog::Connection& connection, const Quarantine& quarantine) {
+// True if the catalog has reclaimed or truncated the tape, and no mount has applied that yet. Its deleted files can
+// still be extracted.
+bool is_behind_record(const std::optional<tape::CartridgeMemory>& memory, const std::string& cluster_id,
+                      const catalog::TapeInfo& record) {
+  return memory && memory->label.tape_id == record.tape_id && memory->label.generation < record.generation &&
+         !tape::find_catalog_conflict(*memory, cluster_id, record);
+}
+
+Status accept_tape(const fs::path& path, const std::string& cluster_id, catalog::Connection& connection,
+                   const Quarantine& quarantine) {
   const fs::path library = path.parent_path();
   const catalog::TapeInfo record = FTA_TRY(read_tape_record(connection, path));
   const File memory_file = FTA_TRY(File::open(tape::get_memory_path(library, path.stem()), O_RDWR | O_CREAT));
@@ -138,6 +148,7 @@ Status accept_tape(const fs::path& path, catalog::Connection& connection, const 
   const bool has_data = has_tape_data(path);
   if (!has_data && !state.memory) return {};  // Even without data, a memory that is ahead of the catalog halts it.
   const std::optional<TapeContent> content = FTA_TRY(find_newer_content(connection, path, record, state.memory));
+  if (!content && is_behind_record(state.memory, cluster_id, record)) return {};
   const int64_t generation = content ? content->generation : record.generation;
   const int64_t end_position = content ? content->end_position : record.end_position;
   if (end_position == 0 || (state.memory && (state.memory->label.tape_id != record.tape_id ||
@@ -198,7 +209,7 @@ Status accept_library(const ClusterConfig& config, const LibraryConfig& library,
       FTA_TRY(run_query(connection, sql, {library_json.c_str(), path.stem().c_str()}));
       has_added_tape = true;
     }
-    FTA_TRY(accept_tape(path, connection, quarantine));
+    FTA_TRY(accept_tape(path, config.cluster_id, connection, quarantine));
   }
   if (!quarantine.is_dry_run) FTA_TRY(report_blank_tapes(library, connection));
   if (!has_added_tape) return {};

@@ -162,6 +162,20 @@ def test_acceptance_ends_the_halt_if_a_newer_cartridge_has_only_its_memory(clust
     check_files(cluster, contents)
 
 
+@pytest.mark.settings(delete_grace_fraction=0.5)
+def test_tapes_in_their_grace_period_stay(cluster, tmp_path):
+    cluster.evict(list(contents := write_files(cluster, "/older", 1)))
+    tapes = list_tapes(cluster, contents["/older/0"])
+    assert cluster.delete("/older/0").status_code == 204
+    wait_until(lambda: cluster.query_catalog("SELECT bool_and(is_scratch) FROM tapes")[0][0], description="the reclaim")
+    end_backup(cluster)
+    accept_backup(cluster)
+    assert list_tapes(cluster, contents["/older/0"]) == tapes
+    delete, = cluster.run_fta_json("deletes")
+    cluster.run_fta("deleted-files", delete["delete_id"], "--extract", tmp_path)
+    assert [path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()] == list(contents.values())
+
+
 def test_acceptance_needs_every_disk_that_the_catalog_records(cluster):
     end_backup(cluster)
     restore_backup(cluster)
