@@ -216,3 +216,19 @@ def test_migration_leaves_the_spare_tape_and_resumes_with_space(catalog):
         catalog.maintain()
     catalog.archive([4], is_repack=True)
     assert (count_mismatched_files(catalog), get_migration_state(catalog)) == (0, "finished")
+
+
+def test_copy_adopted_from_another_pool_stays_until_the_recorded_one_is_read_back(catalog):
+    """The commits that an older catalog lacks have migrated the file, and can have erased its recorded copy."""
+    file_id = create_file_in_pool_0(catalog)
+    catalog.evict_all()
+    catalog.query("UPDATE segments SET is_read_back = true")
+    catalog.query("""SELECT adopt_tape_content(4, jsonb_build_object(
+                       'generation', 1, 'truncation_count', 0, 'retained_length', position, 'last_file_id', file_id,
+                       'end_position', position + length, 'adopted', jsonb_build_array(description)))
+                     FROM described_segments""")
+    run_retries(catalog)
+    catalog.maintain()
+    assert catalog.query("SELECT file_id, tape_id FROM segments ORDER BY 2") == [(file_id, 1), (file_id, 4)]
+    catalog.confirm_read_backs()
+    assert get_placement(catalog, "/d/f") == ("only-0", [(1, "L0-000001")])

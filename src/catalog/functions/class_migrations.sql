@@ -167,14 +167,14 @@ BEGIN
 END $$;
 
 -- Precondition: the files are locked. Returns them sorted, less those whose final class has fewer copies, of which one
--- has not been read back yet. Requests those read-backs.
+-- has not been read back yet, and those with a remaining copy whose read-back is pending. Requests those read-backs.
 CREATE FUNCTION exclude_unread_files(file_ids bigint[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE unread record;
 BEGIN
   SELECT array_agg(file_id) file_ids, array_agg(tape_id) tape_ids INTO unread
-  FROM migrating_files file, LATERAL (SELECT tape_id, copy_number FROM segments
+  FROM migrating_files file, LATERAL (SELECT tape_id, copy_number, is_read_back FROM segments
                                       WHERE file_id = file.file_id AND is_read_back IS NOT TRUE OFFSET 0) copy
-  WHERE file_id = ANY (file_ids) AND cardinality(final_pool_ids) < cardinality(pool_ids)
+  WHERE file_id = ANY (file_ids) AND (cardinality(final_pool_ids) < cardinality(pool_ids) OR NOT is_read_back)
         AND copy_pool_ids[copy_number] = ANY (final_pool_ids);
   PERFORM request_read_backs(unread.file_ids, unread.tape_ids);
   RETURN ARRAY(SELECT unnest(file_ids) EXCEPT SELECT unnest(unread.file_ids) ORDER BY 1);

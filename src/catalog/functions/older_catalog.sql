@@ -65,6 +65,7 @@ DECLARE
   adopted written_segment[] := ARRAY(SELECT jsonb_populate_recordset(NULL::written_segment, content->'adopted'));
   erased_ids bigint[] := to_text_array(content->'erased_file_ids')::bigint[];
   new_generation bigint := content->>'generation';
+  doubted_copies record;
   total record;
 BEGIN
   PERFORM detach_erased_segments(id, erased_ids);
@@ -81,6 +82,14 @@ BEGIN
   UPDATE files SET copy_pool_ids = coalesce(copy_pool_ids, pool_ids) || pool FROM storage_classes class
   WHERE class.class_id = files.class_id AND file_id IN (SELECT file_id FROM unnest(adopted))
         AND pool <> ALL (coalesce(copy_pool_ids, pool_ids));
+  -- The lost commits can have erased those, in a library that no acceptance visits. So they are read back first.
+  WITH doubted AS (
+    UPDATE segments SET is_read_back = NULL FROM migrating_files file
+    WHERE segments.file_id = file.file_id AND file.file_id IN (SELECT file_id FROM unnest(adopted))
+          AND pool <> ALL (final_pool_ids) AND copy_pool_ids[copy_number] = ANY (final_pool_ids)
+    RETURNING segments.file_id, tape_id)
+  SELECT array_agg(file_id) file_ids, array_agg(tape_id) tape_ids INTO doubted_copies FROM doubted;
+  PERFORM request_read_backs(doubted_copies.file_ids, doubted_copies.tape_ids);
   adopted := ARRAY(
     SELECT jsonb_populate_record(segment, jsonb_build_object('copy_number',
                                                              array_position(coalesce(copy_pool_ids, pool_ids), pool)))
