@@ -13,6 +13,7 @@
 #include "common/standard_streams.h"
 #include "disk/attachment.h"
 #include "gateway/gateway.h"
+#include "http/socket.h"
 #include "node/logging.h"
 #include "node/node.h"
 #include "node/watchdog.h"
@@ -75,6 +76,9 @@ Status run_node(const std::string& config_file, const std::string& node_name) {
   catalog::enable_address_cache(config_file);
   set_fault_directory(std::filesystem::path(node_config->data_directory) / "faults");
   const auto tls_files = FTA_TRY(node::TlsFileWatcher::start(config_file, *node_config, config.settings));
+  // The port's owner can be this node, on another copy of its directory. Joining would fence that process, and report
+  // everything that this copy lacks as lost.
+  FTA_TRY(http::Socket::bind(node_config->listen_address, node_config->port));
   const std::jthread disk_monitor = FTA_TRY(disk::attach_disk(config_file, config, *node_config));
   const std::jthread watchdog = node::start_watchdog(config.settings, node_name);
   const auto node =

@@ -113,14 +113,20 @@ Result<std::unique_ptr<Socket>> Socket::connect(const std::string& host, int por
   }
 }
 
-Result<std::unique_ptr<Socket>> Socket::listen(const std::string& address, int port) {
+Result<std::unique_ptr<Socket>> Socket::bind(const std::string& address, int port) {
   const AddressList addresses = FTA_TRY(resolve_host(address, port));
   int descriptor = -1;
   auto socket = FTA_TRY(create_socket(*addresses, fmt::format("{}:{}", address, port), descriptor));
   enable_option(descriptor, SOL_SOCKET, SO_REUSEADDR);
-  if (bind(descriptor, addresses->ai_addr, addresses->ai_addrlen) != 0 || ::listen(descriptor, SOMAXCONN) != 0) {
+  if (::bind(descriptor, addresses->ai_addr, addresses->ai_addrlen) != 0) {
     return socket->make_failure("listen on", describe_errno());
   }
+  return socket;
+}
+
+Result<std::unique_ptr<Socket>> Socket::listen(const std::string& address, int port) {
+  auto socket = FTA_TRY(bind(address, port));
+  if (::listen(socket->descriptor_, SOMAXCONN) != 0) return socket->make_failure("listen on", describe_errno());
   return socket;
 }
 

@@ -19,6 +19,8 @@ class Socket {
   static Result<std::unique_ptr<Socket>> connect(const std::string& host, int port, double timeout_s,
                                                  const std::stop_token& stop);
   static Result<std::unique_ptr<Socket>> listen(const std::string& address, int port);
+  // Like `listen`, and fails if another socket listens on `port`, but connections are refused.
+  static Result<std::unique_ptr<Socket>> bind(const std::string& address, int port);
 
   // Takes ownership of the non-blocking `descriptor`. `peer_name` appears in errors.
   Socket(int descriptor, std::string peer_name);

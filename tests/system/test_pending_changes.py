@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from harness import wait_until
 from inventory_harness import FULL_HOST, Inventory
 from test_launcher import list_process_states
 
@@ -101,3 +102,25 @@ def test_copy_of_a_running_machines_directory_is_not_started(inventory):
     copy_directory(host.directory, copy.directory)
     inventory.start_host(0)
     assert all(node["pid"] for node in copy.get_nodes(is_current=True))
+
+
+def test_node_on_a_former_directory_does_not_fence_the_running_one(make_cluster):
+    """The former directory has no record of the move, so only the node's port shows that it runs."""
+    def read_incarnation():
+        return inventory.hosts[0].query_catalog("SELECT incarnation FROM nodes WHERE name = 'host3-tape'")
+
+    inventory = Inventory(make_cluster, 196, backup_nodes=0)
+    inventory.entries[3] = 'nodes = [{role = "tape", drives = 1}]\nlibraries = [{tapes = 10}]'
+    inventory.start_hosts()
+    former, current = inventory.hosts[3:]
+    former.down()
+    copy_directory(former.directory, current.directory)
+    current_path = inventory.path.with_name("current.toml")
+    current_path.write_text(inventory.path.read_text().replace('directory = "host3"', 'directory = "host4"'))
+    inventory.start_host(3, "--wait", path=current_path)
+    incarnation = read_incarnation()
+    inventory.start_host(3, check=False)
+    wait_until(lambda: not former.get_node("host3-tape", True)["pid"] or read_incarnation() != incarnation,
+               description="the exit or the registration of the second process")
+    assert read_incarnation() == incarnation
+    assert "Address already in use" in former.read_log("host3-tape")
