@@ -75,3 +75,13 @@ def test_replicas_of_a_buffer_node_do_not_count_while_its_name_has_another_role(
         assert catalog.query("SELECT node_id FROM repair_cursors") == [(node["node_id"],)]
     catalog.require("mark_node_ready", incarnation=catalog.register("buffer-1", "buffer")["incarnation"])
     assert count_available_replicas() == 2
+
+
+def test_drives_of_a_tape_server_are_removed_when_its_name_gets_another_role(catalog):
+    def list_drive_nodes():
+        return [name for name, in catalog.query("SELECT DISTINCT node_name FROM drive_states ORDER BY 1")]
+
+    catalog.register("tape-0", "tape")
+    assert list_drive_nodes() == ["tape-0", "tape-1"]
+    catalog.register("tape-0", "scheduler")
+    assert list_drive_nodes() == ["tape-1"]

@@ -66,6 +66,7 @@ BEGIN
     -- process serves them, so the node does not become ready.
     has_replicas := EXISTS (SELECT FROM replicas WHERE node_id = previous.node_id);
     IF previous.role = 'buffer' OR has_replicas THEN PERFORM start_repair(previous.node_id); END IF;
+    DELETE FROM drives WHERE node_id = previous.node_id AND request->>'role' <> 'tape';  -- It would begin no mount.
     UPDATE drives SET sequence_number = 0, loaded_tape_id = NULL, activity = 'idle', is_faulty = false
     WHERE node_id = previous.node_id;
     INSERT INTO nodes (name, role, url, failure_domain, incarnation, is_alive, is_ready)
