@@ -44,12 +44,12 @@ def test_recorded_transfer_outlasts_a_catalog_outage(cluster, method):
     count_records = "SELECT count(*) FROM open_transfers"
 
     def interrupt_catalog():
-        wait_until(lambda: cluster.query_catalog(count_records) == [(1,)] and (
-            method == "GET" or cluster.query_catalog("SELECT 1 FROM uploads")))
+        wait_until(lambda: method == "GET" or cluster.query_catalog("SELECT 1 FROM uploads"))
+        record_count = wait_until(lambda: cluster.query_catalog(count_records)[0][0])  # Each renewal adds a row.
         cluster.kill("catalog-0")
         time.sleep(12)  # Exceeds the renewal interval plus catalog_wait_s.
         cluster.up()
-        wait_until(lambda: cluster.query_catalog(count_records)[0][0] > 1, description="the renewal")
+        wait_until(lambda: cluster.query_catalog(count_records)[0][0] > record_count, description="the renewal")
 
     def pace_chunks(chunks):
         outage = pool.submit(interrupt_catalog)
