@@ -104,7 +104,7 @@ def test_request_in_a_hung_disk_loses_its_connection_and_has_no_effect(cluster, 
 @pytest.mark.settings(idle_timeout_s=15, buffer_nodes=2)
 def test_hung_read_of_a_partial_replica_stops_no_node(cluster):
     (cluster.get_data_directory("buffer-0") / "replicas/01/1-1.partial").write_bytes(bytes(1_000_000))
-    request = {"replica_id": 1, "file": {"file_id": 1}, "length": 1000, "is_partial": True}
+    request = {"replica_id": 1, "file": {"file_id": 1}, "length": 1000, "is_partial": True, "accepts_frames": True}
     options = {"endpoint": 0, "headers": {"FTA-Replica-Request": json.dumps(request)}, "timeout": 45,
                "token": cluster.create_token("peer", "fta.internal")}
     with cluster.arm_fault_point("disk.read_error", "pause", node_names=["buffer-0"]):
