@@ -80,6 +80,11 @@ fs::path get_location_path(const Disk& disk) {
   return disk.directory / fmt::format("{}-location.json", get_name(disk.owner.kind));
 }
 
+// Returns the default if the file is absent or damaged.
+LocationRecord read_location(const Disk& disk) {
+  return read_file(get_location_path(disk)).and_then(parse_json<LocationRecord>).value_or(LocationRecord{});
+}
+
 // Refuses a directory that has stayed at its location while another machine took the disk over. One without a record
 // counts as such, because the former machine of a move can predate these records.
 Status check_location(const Disk& disk, const Machine& machine, const LocationRecord& stored,
@@ -143,8 +148,7 @@ Machine describe_machine(const NodeConfig& node, const fs::path& cluster_directo
 // server's partial progress never looks like a missing disk to another.
 Result<Admission> admit_disk(const Disk& disk, const Machine& machine, catalog::Catalog& catalog) {
   const Result<std::string> replacement_id = read_file(disk.replacement_path);
-  const auto stored =
-      read_file(get_location_path(disk)).and_then(parse_json<LocationRecord>).value_or(LocationRecord{});
+  const LocationRecord stored = read_location(disk);
   const catalog::DiskRecord record = FTA_TRY(catalog.call(catalog::LookUpDisk{disk.owner}));
   const Status first_identity_status = check_first_identity(disk, record);
   std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk));
@@ -173,12 +177,13 @@ Result<Admission> admit_disk(const Disk& disk, const Machine& machine, catalog::
   return Admission{*disk_id, generation};
 }
 
-Status check_disk_presence(const Disk& disk, const std::optional<std::string>& recorded_id) {
+Status check_disk_presence(const Disk& disk, const Machine& machine, const catalog::DiskRecord& record) {
   const Result<std::string> replacement_id = read_file(disk.replacement_path);
   if (const std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk))) {
-    return check_disk_id(disk, *disk_id, replacement_id, recorded_id);
+    FTA_TRY(check_disk_id(disk, *disk_id, replacement_id, record.disk_id));
+    return replacement_id ? Status() : check_location(disk, machine, read_location(disk), record);
   }
-  if (replacement_id || recorded_id || has_file(disk.usage_marker_path)) return make_missing_identity_error(disk);
+  if (replacement_id || record.disk_id || has_file(disk.usage_marker_path)) return make_missing_identity_error(disk);
   return {};
 }
 

@@ -26,9 +26,9 @@ struct Admission {
 // superseded the directory.
 Result<Admission> admit_disk(const Disk& disk, const Machine& machine, catalog::Catalog& catalog);
 
-// Fails if the directory is another owner's, has no identity although the owner has had one, or has an identity that
-// admit_disk would refuse. `recorded_id` is the catalog's.
-Status check_disk_presence(const Disk& disk, const std::optional<std::string>& recorded_id);
+// Fails if the directory is another owner's, has no identity although the owner has had one, or has an identity or
+// a location that admit_disk would refuse.
+Status check_disk_presence(const Disk& disk, const Machine& machine, const catalog::DiskRecord& record);
 
 // Returns `error`, of one of the functions above, with the remedies.
 std::string describe_unavailable_disk(const Disk& disk, const Error& error);

@@ -35,16 +35,8 @@ class Acceptance {
 
   Status quarantine_unrecorded_data() {
     // The data of an unmounted disk would escape the quarantine, and another owner's must not be changed. The copies
-    // that a replaced disk lacks would count as lost.
-    for (const disk::Disk& disk : host_.list_disks()) {
-      const std::string recorded_id =
-          FTA_TRY(run_query(connection_, "SELECT coalesce(min(disk_id), '') FROM disks WHERE kind = $1 AND name = $2",
-                            {get_name(disk.owner.kind), disk.owner.name.c_str()}));
-      const Status presence =
-          disk::check_disk_presence(disk, recorded_id.empty() ? std::nullopt : std::optional(recorded_id));
-      if (!presence)
-        return make_error(presence.error().code, "{}", disk::describe_unavailable_disk(disk, presence.error()));
-    }
+    // that a replaced or superseded disk lacks would count as lost.
+    for (const disk::Disk& disk : host_.list_disks()) FTA_TRY(check_disk(disk));
     int64_t seen_incarnation = 0;
     for (const NodeStatus& node : host_.get_status().nodes) {
       if (node.role == Role::buffer) FTA_TRY(quarantine_replicas(node));
@@ -82,6 +74,19 @@ class Acceptance {
 
  private:
   static fs::path get_state_path(const NodeStatus& node) { return fs::path(node.data_directory) / "node.json"; }
+
+  Status check_disk(const disk::Disk& disk) const {
+    const std::string row = FTA_TRY(run_query(
+        connection_, "SELECT coalesce((SELECT to_json(disks) FROM disks WHERE kind = $1 AND name = $2), '{}')",
+        {get_name(disk.owner.kind), disk.owner.name.c_str()}));
+    const auto record = FTA_TRY(parse_json<catalog::DiskRecord>(row));
+    const NodeConfig& local_node = *std::ranges::find_if(  // The disk is that of such a node.
+        host_.get_config().nodes, [&](const NodeConfig& node) { return host_.find_node(node.name).has_value(); });
+    const Status presence =
+        disk::check_disk_presence(disk, disk::describe_machine(local_node, host_.get_directory()), record);
+    if (presence) return {};
+    return make_error(presence.error().code, "{}", disk::describe_unavailable_disk(disk, presence.error()));
+  }
 
   // Their WAL can hold the lost commits, and must not be merged with that of the accepted catalog.
   Status supersede_chains(const NodeStatus& node) const {

@@ -93,3 +93,16 @@ def test_paused_tape_server_does_not_resume_on_a_replaced_disk(make_cluster):
     host.write_file("/file", content)
     host.wait_until_archived(["/file"])
     assert any(content in path.read_bytes() for path in inventory.hosts[CURRENT].directory.glob("moved/*.tape"))
+
+
+def test_acceptance_of_an_older_catalog_refuses_a_superseded_directory(make_cluster):
+    inventory = start_inventory(make_cluster, "library")
+    move_disk(inventory, FORMER, CURRENT)
+    host, former, current = (inventory.hosts[index] for index in (0, FORMER, CURRENT))
+    host.write_file("/file", b"content")
+    host.wait_until_archived(["/file"])
+    current.down()
+    result = former.run_fta("cluster", "clear-halt", "--accept-older-catalog", check=False)
+    assert host.query_catalog("SELECT name FROM tapes WHERE intact_length IS NOT NULL") == []
+    assert result.returncode != 0 and "is superseded by" in result.stderr
+    current.run_fta("cluster", "clear-halt", "--accept-older-catalog", "--dry-run")
