@@ -9,15 +9,15 @@ names, and 14 of 60 files ended as `LOST`. A former buffer or backup node likewi
 **Cause.** A copy keeps its `disk_id`, which was all that admission compared.
 
 **Fix.** The catalog records the machine that serves each disk, and a generation that increases when the machine or the
-`disk_id` changes. The directory records the location and generation of its last start. A directory that is still at that location,
-with a lower generation, is refused if the catalog names another machine. A copy has another location's record, so it
-takes over, which [fences the previous processes](bug-x182-replaced-disk-stays-in-use.md). The rule does not depend on
+`disk_id` changes. The directory records the generation of its last start. With a lower one than the catalog's, it is refused on
+every machine but the recorded one, where an interrupted first start can thus be repeated. A copy of the current directory has the current
+generation, so it takes over, which [fences the previous processes](bug-x182-replaced-disk-stays-in-use.md). The rule does not depend on
 liveness, so it holds while the current machine is down. An earlier version on the former machine is refused too.
 
-**Cost.** Two columns of `disks` and one small file in each directory. A superseded directory needs `replace-disk` to serve again.
-So does a copy from before the upgrade on another machine than the recorded one, because it looks like a former machine's.
+The first version of the fix admitted any directory whose address or cluster directory had changed, so a superseded one took over after
+such an edit. An independent test of that fix removed the exception.
 
-**Limit.** A superseded directory whose machine gets another address or cluster directory cannot be told from an older
-copy, which [is accepted](../docs/disks.md#moving-to-another-machine). It then serves alone.
+**Cost.** Two columns of `disks` and one small file in each directory. A superseded directory needs `replace-disk` to serve again.
+So does a copy from before the last move or the upgrade on another machine than the recorded one, because it looks like a former machine's.
 
 **Tests.** `tests/system/test_superseded_disks.py`, `tests/catalog/test_disk_generations.py`.

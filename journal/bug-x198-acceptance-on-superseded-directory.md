@@ -7,7 +7,7 @@ that were written since the move as lost. In the reproduction no file was lost: 
 
 **Cause.** `check_disk_presence` compared the `disk_id`, which a copy keeps, but not the machine.
 
-**Fix.** It also makes the location check of `admit_disk`, before the command changes anything.
+**Fix.** It also makes the generation check of `admit_disk`, before the command changes anything.
 
 **Cost.** None.
 

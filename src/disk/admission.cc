@@ -69,45 +69,40 @@ Status check_disk_id(const Disk& disk, const std::string& disk_id, const Result<
                     replacement_id ? "`replace-disk` has accepted" : "the catalog records", expected_id);
 }
 
-// Where the directory was last admitted. A copy on another machine has its original's until it is admitted there.
-struct LocationRecord {
-  std::string location;
+// The catalog's generation of the disk at the directory's last admission. A copy has its original's.
+struct GenerationRecord {
   int64_t generation = 0;
-  FTA_FIELDS(LocationRecord, location, generation)
+  FTA_FIELDS(GenerationRecord, generation)
 };
 
-fs::path get_location_path(const Disk& disk) {
-  return disk.directory / fmt::format("{}-location.json", get_name(disk.owner.kind));
+fs::path get_generation_path(const Disk& disk) {
+  return disk.directory / fmt::format("{}-generation.json", get_name(disk.owner.kind));
 }
 
-// Returns the default if the file is absent or damaged.
-LocationRecord read_location(const Disk& disk) {
-  return read_file(get_location_path(disk)).and_then(parse_json<LocationRecord>).value_or(LocationRecord{});
+// Returns 0 if the file is absent or damaged.
+int64_t read_generation(const Disk& disk) {
+  const auto stored = read_file(get_generation_path(disk)).and_then(parse_json<GenerationRecord>);
+  return stored ? stored->generation : 0;
 }
 
-// Refuses a directory that has stayed at its location while another machine took the disk over. One without a record
-// counts as such, because the former machine of a move can predate these records.
-Status check_location(const Disk& disk, const Machine& machine, const LocationRecord& stored,
-                      const catalog::DiskRecord& record) {
-  const bool has_moved = !stored.location.empty() && stored.location != machine.location;
-  if (has_moved || stored.generation >= record.generation || record.machine.value_or(machine.name) == machine.name) {
-    return {};
-  }
+// Only the recorded machine may serve a directory of an earlier generation: its first start can have been interrupted
+// before store_generation, or the directory is an older copy that has replaced the current one.
+Status check_generation(const Disk& disk, const std::string& machine, int64_t stored_generation,
+                        const catalog::DiskRecord& record) {
+  if (stored_generation >= record.generation || record.machine.value_or(machine) == machine) return {};
   return make_error(ErrorCode::fenced, "{} on {} is superseded by the directory on {}", disk.directory.native(),
-                    machine.name, *record.machine);
+                    machine, *record.machine);
 }
 
-// A full disk is still admitted, but without a record that would make it pass for a new copy after the next move.
-Status store_location(const Disk& disk, const LocationRecord& stored, const LocationRecord& current) {
-  if (stored.location == current.location && stored.generation == current.generation) return {};
-  const fs::path path = get_location_path(disk);
+// A full disk is still admitted, and its next start repeats the write.
+Status store_generation(const Disk& disk, int64_t generation) {
+  const fs::path path = get_generation_path(disk);
   const fs::path temporary_path = path.native() + "." + generate_random_id();  // Other tape servers write it too.
-  Status status = replace_file(temporary_path, format_json(current) + "\n");
+  Status status = replace_file(temporary_path, format_json(GenerationRecord{generation}) + "\n");
   if (status) status = rename_file(temporary_path, path);
   if (!status) {
-    spdlog::warn("cannot record the location of {}: {}", disk.owner.name, status.error().message);
+    spdlog::warn("cannot record the generation of {}: {}", disk.owner.name, status.error().message);
     FTA_TRY(remove_file(temporary_path.native() + ".tmp"));
-    if (stored.location != current.location) FTA_TRY(remove_file(path));
   }
   return sync_directory(disk.directory);
 }
@@ -136,19 +131,19 @@ Status check_other_kinds(const Disk& disk, const std::vector<Disk>& local_disks)
 
 }  // namespace
 
-Machine describe_machine(const NodeConfig& node, const fs::path& cluster_directory) {
+std::string describe_machine(const NodeConfig& node, const fs::path& cluster_directory) {
   std::error_code ignored;
   const std::string location = node.host + ":" + fs::weakly_canonical(cluster_directory, ignored).native();
   // machine-id(5) asks not to publish the id itself.
   const uint32_t id_checksum = compute_crc32c(read_file("/etc/machine-id").value_or(""));
-  return {location, fmt::format("{} (machine {:08x})", location, id_checksum)};
+  return fmt::format("{} (machine {:08x})", location, id_checksum);
 }
 
 // The tape servers of a library run this concurrently. The reads are in the reverse order of the writes, so that one
 // server's partial progress never looks like a missing disk to another.
-Result<Admission> admit_disk(const Disk& disk, const Machine& machine, catalog::Catalog& catalog) {
+Result<Admission> admit_disk(const Disk& disk, const std::string& machine, catalog::Catalog& catalog) {
   const Result<std::string> replacement_id = read_file(disk.replacement_path);
-  const LocationRecord stored = read_location(disk);
+  const int64_t stored_generation = read_generation(disk);
   const catalog::DiskRecord record = FTA_TRY(catalog.call(catalog::LookUpDisk{disk.owner}));
   const Status first_identity_status = check_first_identity(disk, record);
   std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk));
@@ -161,15 +156,15 @@ Result<Admission> admit_disk(const Disk& disk, const Machine& machine, catalog::
     disk_id = FTA_TRY(create_disk_id(disk));
   }
   FTA_TRY(check_disk_id(disk, *disk_id, replacement_id, record.disk_id));
-  if (!replacement_id) FTA_TRY(check_location(disk, machine, stored, record));
+  if (!replacement_id) FTA_TRY(check_generation(disk, machine, stored_generation, record));
   const catalog::RegisterDisk request{.owner = disk.owner,
                                       .disk_id = *disk_id,
                                       .previous_disk_id = record.disk_id,
                                       .previous_generation = record.generation,
-                                      .directory_generation = stored.generation,
-                                      .machine = machine.name};
+                                      .directory_generation = stored_generation,
+                                      .machine = machine};
   const int64_t generation = FTA_TRY(catalog.call(request)).generation;
-  FTA_TRY(store_location(disk, stored, {machine.location, generation}));
+  if (generation != stored_generation) FTA_TRY(store_generation(disk, generation));
   if (replacement_id) FTA_TRY(remove_file(disk.replacement_path));
   if (const Status status = create_usage_marker(disk); !status) {  // The secrets directory can be read-only.
     spdlog::warn("only the catalog records that {} has a disk: {}", disk.owner.name, status.error().message);
@@ -177,11 +172,11 @@ Result<Admission> admit_disk(const Disk& disk, const Machine& machine, catalog::
   return Admission{*disk_id, generation};
 }
 
-Status check_disk_presence(const Disk& disk, const Machine& machine, const catalog::DiskRecord& record) {
+Status check_disk_presence(const Disk& disk, const std::string& machine, const catalog::DiskRecord& record) {
   const Result<std::string> replacement_id = read_file(disk.replacement_path);
   if (const std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk))) {
     FTA_TRY(check_disk_id(disk, *disk_id, replacement_id, record.disk_id));
-    return replacement_id ? Status() : check_location(disk, machine, read_location(disk), record);
+    return replacement_id ? Status() : check_generation(disk, machine, read_generation(disk), record);
   }
   if (replacement_id || record.disk_id || has_file(disk.usage_marker_path)) return make_missing_identity_error(disk);
   return {};

@@ -6,13 +6,9 @@
 
 namespace fta::disk {
 
-// The machine on which a node asks for admission.
-struct Machine {
-  std::string location;  // ADDRESS:CLUSTER_DIRECTORY
-  std::string name;      // Also differs between two machines that have had one location.
-};
-
-Machine describe_machine(const NodeConfig& node, const std::filesystem::path& cluster_directory);
+// Returns the name of the machine on which `node` runs. It changes with the address, the cluster directory and the
+// machine-id.
+std::string describe_machine(const NodeConfig& node, const std::filesystem::path& cluster_directory);
 
 struct Admission {
   std::string disk_id;
@@ -24,11 +20,11 @@ struct Admission {
 // has never had an identity and no recorded data is missing from it. Otherwise nothing is written to it, and the error
 // says why. `unavailable` and `halted` are errors of the catalog. `fenced` means that a copy on another machine has
 // superseded the directory.
-Result<Admission> admit_disk(const Disk& disk, const Machine& machine, catalog::Catalog& catalog);
+Result<Admission> admit_disk(const Disk& disk, const std::string& machine, catalog::Catalog& catalog);
 
 // Fails if the directory is another owner's, has no identity although the owner has had one, or has an identity or
-// a location that admit_disk would refuse.
-Status check_disk_presence(const Disk& disk, const Machine& machine, const catalog::DiskRecord& record);
+// a generation that admit_disk would refuse.
+Status check_disk_presence(const Disk& disk, const std::string& machine, const catalog::DiskRecord& record);
 
 // Returns `error`, of one of the functions above, with the remedies.
 std::string describe_unavailable_disk(const Disk& disk, const Error& error);

@@ -23,7 +23,7 @@ struct EnteredDisk {
   int64_t generation = 0;
 };
 
-Result<EnteredDisk> enter_disk(const Disk& disk, const Machine& machine, catalog::Catalog& catalog) {
+Result<EnteredDisk> enter_disk(const Disk& disk, const std::string& machine, catalog::Catalog& catalog) {
   const auto [disk_id, generation] =
       FTA_TRY(catalog::retry_while_unavailable([&] { return admit_disk(disk, machine, catalog); }));
   if (::chdir(disk.directory.c_str()) != 0) return make_system_error("enter", disk.directory.native());
@@ -47,7 +47,7 @@ Status raise_alarm(const Disk& disk, const std::string& alarm, catalog::Catalog&
 EnteredDisk wait_for_disk(const Disk& disk, const ClusterConfig& config, const NodeConfig& node,
                           const fs::path& cluster_directory) {
   const fs::path alarm_path = get_alarm_path(cluster_directory, node.name);
-  const Machine machine = describe_machine(node, cluster_directory);
+  const std::string machine = describe_machine(node, cluster_directory);
   catalog::Catalog catalog(
       config,
       {.node_name = node.name, .on_halt = catalog::exit_with_alarm, .waits_for_backup = node.role != Role::backup});

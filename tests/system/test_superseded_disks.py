@@ -63,18 +63,36 @@ def test_former_machine_is_refused_until_the_directory_moves_back(make_cluster, 
     wait_until(lambda: list_serving_hosts(inventory) == [FORMER])
 
 
-@pytest.mark.parametrize("has_location_record", [True, False])
-def test_former_machine_needs_replace_disk_even_while_the_current_one_is_down(make_cluster, has_location_record):
+@pytest.mark.parametrize("has_generation_record", [True, False])
+def test_former_machine_needs_replace_disk_even_while_the_current_one_is_down(make_cluster, has_generation_record):
     inventory = start_inventory(make_cluster, "library")
-    if not has_location_record:  # As an earlier version leaves the catalog and the directory.
+    if not has_generation_record:  # As an earlier version leaves the catalog and the directory.
         inventory.hosts[0].query_catalog("UPDATE disks SET machine = NULL, generation = 0")
-        (inventory.hosts[FORMER].directory / "moved/library-location.json").unlink()
+        (inventory.hosts[FORMER].directory / "moved/library-generation.json").unlink()
     move_disk(inventory, FORMER, CURRENT)
     inventory.hosts[CURRENT].down()
     wait_until(lambda: not list_serving_hosts(inventory))
     check_former_host_is_refused(inventory)
     replace_disk(inventory.hosts[FORMER], "moved")
     wait_until(lambda: list_serving_hosts(inventory) == [FORMER])
+
+
+def test_change_of_address_admits_only_the_current_directory(make_cluster):
+    inventory = start_inventory(make_cluster, "library")
+    move_disk(inventory, FORMER, CURRENT)
+    inventory.hosts[CURRENT].down()
+    (inventory.hosts[CURRENT].directory / "moved/library-generation.json").unlink(missing_ok=True)
+    inventory.start_host(CURRENT, "--wait")  # As after an interrupted first start.
+    inventory.hosts[CURRENT].down()
+    for index in (FORMER, CURRENT):
+        inventory.addresses[index] += "0"
+    assign_disk(inventory, CURRENT, FORMER)
+    shutil.copy2(inventory.path, inventory.directory / "former.toml")
+    check_former_host_is_refused(inventory)
+    inventory.hosts[FORMER].down()
+    assign_disk(inventory, FORMER, CURRENT)
+    inventory.start_host(CURRENT, "--wait")
+    assert list_serving_hosts(inventory) == [CURRENT]
 
 
 def test_paused_tape_server_does_not_resume_on_a_replaced_disk(make_cluster):
