@@ -15,7 +15,6 @@ its next stream or base backup.
 
 **Test.** `test_base_backup_from_before_a_node_was_dropped_does_not_replace_the_current_one` in `tests/system/test_backup_inventory.py`.
 
-**Still open.** An independent test of that fix, run by a model, split the move into two edits: one lists the returning node, and the next drops the
-current one. If the returning node has neither been removed with `fta node remove` nor run in between, its outdated row ends the count, and writes wait until it runs.
-No fix has been tried: the catalog does not record whether a listed node has streamed since it was listed. The expected failure is
+**Follow-up.** An independent test of that fix, run by a model, split the move into two edits: one lists the returning node, and the next drops the
+current one. The outdated row still ended the count. An edit now relies on a listed node only while that streams. Test:
 `test_returning_backup_node_that_has_not_run_does_not_replace_the_current_one_after_two_edits`.

@@ -5,7 +5,6 @@ import shutil
 import pytest
 import requests
 
-import known_bugs
 from harness import wait_until
 from inventory_harness import FULL_HOST, Inventory
 
@@ -174,7 +173,6 @@ def test_base_backup_from_before_a_node_was_dropped_does_not_replace_the_current
     host.write_file("/second", b"content")
 
 
-@known_bugs.expect_failure("X175: a second edit drops the current backup node before the returning one has run")
 def test_returning_backup_node_that_has_not_run_does_not_replace_the_current_one_after_two_edits(inventory):
     def list_counted_nodes():
         return [name for name, in inventory.hosts[0].query_catalog("SELECT name FROM fta.counted_backup_nodes")]
@@ -192,5 +190,7 @@ def test_returning_backup_node_that_has_not_run_does_not_replace_the_current_one
     inventory.hosts[3].down()
     for indexes in ([4], [3, 4], [3]):
         publish_backup_nodes(*indexes)
-    with known_bugs.check_promise():
-        assert "host4-backup" in list_counted_nodes()
+    assert "host4-backup" in list_counted_nodes()
+    inventory.hosts[0].write_file("/file", b"content")
+    inventory.start_host(3, "--wait")
+    wait_until(lambda: list_counted_nodes() == ["host3-backup"])

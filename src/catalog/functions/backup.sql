@@ -15,14 +15,15 @@ DECLARE
   new_names text[] := to_text_array(request->'node_names');
 BEGIN
   -- The row of base_backups outlives a node's entry in the list. It shows a current backup only for a node that has
-  -- confirmed the commits so far: a former one if there are any, and else a listed one.
+  -- confirmed the commits so far: a former one if there are any, and else a listed one, and only while it streams.
   UPDATE backup_inventory
   SET inventory_version = new_version, node_names = new_names, former_node_names = ARRAY(
         SELECT node_name FROM base_backups
         WHERE node_name = ANY (node_names || former_node_names) AND node_name <> ALL (new_names) AND new_names <> '{}'
               AND NOT EXISTS (
-                SELECT FROM base_backups
-                WHERE node_name = ANY (new_names) AND node_name NOT IN (SELECT name FROM nodes WHERE is_removed)
+                SELECT FROM base_backups JOIN counted_backup_nodes counted ON counted.name = node_name
+                            JOIN pg_get_replication_slots() slots ON slots.slot_name::text = counted.slot_name
+                WHERE node_name = ANY (new_names) AND slots.active
                       AND node_name = ANY (coalesce(nullif(former_node_names, '{}'), node_names))))
   WHERE inventory_version < new_version;
   IF NOT EXISTS (SELECT FROM backup_inventory) THEN  -- R10: a lost row proves nothing.
