@@ -12,3 +12,6 @@ The node does not replace the file by itself, because it could then run on an ol
 **Cost.** None.
 
 **Test.** `test_damaged_state_file_keeps_only_its_node_down`.
+
+**Follow-up.** An independent test of the fix, run by a model, found that damage which leaves valid JSON still stopped the machine's nodes. The launcher
+now reads the file as the node does. A file that names another cluster or node still fails `up`, as a wrong directory must.

@@ -9,6 +9,7 @@
 
 #include "auth/stored_revocation_version.h"
 #include "auth/token_authority.h"
+#include "catalog/membership.h"
 #include "common/clock.h"
 #include "common/json.h"
 #include "disk/attachment.h"
@@ -51,13 +52,15 @@ std::string find_disk_fault(const NodeStatus& node, bool should_sync) {
                      std::generic_category().message(error_number));
 }
 
-// Returns "" unless the node.json of a stopped `node` is malformed.
+// Returns "" unless the node.json of a stopped `node` exists, but the node cannot read it.
 std::string find_state_file_fault(const NodeStatus& node) {
   if (node.pid != 0) return "";
-  const std::filesystem::path path = std::filesystem::path(node.data_directory) / "node.json";
-  const Result<std::string> text = read_file(path);
-  if (!text || parse_json(*text)) return "";
-  return fmt::format("{} {} is damaged. Delete it; see docs/backup.md", kDiskFaultPrefix, path.native());
+  std::error_code ignored;
+  if (!std::filesystem::exists(std::filesystem::path(node.data_directory) / "node.json", ignored)) return "";
+  const Result<catalog::NodeState> state = catalog::read_node_state(node.data_directory);
+  if (state) return "";
+  return fmt::format("{} its node.json is unreadable: {}. If it is damaged, delete it; see docs/backup.md",
+                     kDiskFaultPrefix, state.error().message);
 }
 
 }  // namespace

@@ -65,10 +65,11 @@ def test_damaged_state_file_keeps_only_its_node_down(cluster):
     names = ["backup-1", "buffer-2", "scheduler-1"]
     paths = [cluster.get_data_directory(name) / "node.json" for name in names]
     cluster.down()
-    for path in paths:
-        path.write_bytes(bytes(100))
+    paths[0].write_bytes(bytes(100))
+    paths[1].write_text(json.dumps(json.loads(paths[1].read_text()) | {"format_version": 9}))
+    paths[2].write_text(json.dumps(json.loads(paths[2].read_text()) | {"position": "text"}))
     cluster.up().write_file("/file", b"content")
-    assert {node["name"]: "node.json is damaged" in node["detail"]
+    assert {node["name"]: "node.json is unreadable" in node["detail"]
             for node in cluster.get_nodes(is_current=True) if not node["pid"]} == dict.fromkeys(names, True)
     for path in paths:
         path.unlink()
