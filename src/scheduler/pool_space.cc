@@ -14,6 +14,11 @@ int64_t round_to_large_files(const PoolSpace& space, const TapeState& tape, int6
   return byte_count - byte_count % get_framed_bytes(space.large_file_bytes);
 }
 
+// The reserve is measured in capacities, so a scratch tape counts in full, with or without a label.
+int64_t get_unused_bytes(const TapeState& tape) {
+  return tape.is_scratch ? tape.capacity_bytes : tape.get_free_bytes();
+}
+
 void update_largest_two(std::array<int64_t, 2>& largest_bytes, int64_t byte_count) {
   auto& [first_bytes, second_bytes] = largest_bytes;
   second_bytes = std::clamp(byte_count, second_bytes, first_bytes);
@@ -32,7 +37,7 @@ bool lacks_large_tape(const PoolState& pool, const PoolSpace& space) {
   if (pool.ingest_queue.job_count == 0 || is_exhausted(space)) return false;
   return std::ranges::none_of(pool.tapes, [&](const TapeState* tape) {
     return tape->is_appendable() &&
-           tape->get_free_bytes() >=
+           get_unused_bytes(*tape) >=
                std::min(get_framed_bytes(pool.ingest_queue.max_file_bytes), space.largest_free_bytes[0]) &&
            get_repack_target_bytes(*tape) <= space.free_bytes - space.reserved_bytes &&
            get_large_file_space(space, *tape) <= std::max<int64_t>(0, space.unreserved_large_file_bytes);
@@ -48,7 +53,7 @@ int64_t get_live_length(const TapeState& tape) {
 int64_t get_repack_target_bytes(const TapeState& tape) {
   const bool has_ingest =
       tape.has_mount() && tape.drive->mount->kind == MountKind::write && !tape.drive->mount->is_repack;
-  return tape.is_appendable() && !has_ingest ? tape.get_free_bytes() : 0;
+  return tape.is_appendable() && !has_ingest ? get_unused_bytes(tape) : 0;
 }
 
 PoolSpace measure_pool_space(const PoolState& pool) {

@@ -61,3 +61,14 @@ def test_pool_of_two_unequal_tapes_takes_new_files_after_a_repack(cluster):
     contents |= write_archived_files(cluster, "/new", [100_000])
     cluster.evict(list(contents))
     assert cluster.recall(list(contents)) == contents
+
+
+@pytest.mark.settings(tapes=1, tape_capacity_bytes="2MB", reclaim_deadline_s=10)
+@pytest.mark.parametrize("second_capacity", ["2MB", "2200kB"])
+def test_pool_of_two_reclaimed_tapes_takes_new_files(cluster, second_capacity):
+    cluster.run_fta("tape", "add", "--library", "library-0", "--count", "1", "--capacity", second_capacity)
+    contents = write_archived_files(cluster, "/old", [100_000] * 2)
+    for path in list(contents):
+        check_reclaim(cluster, contents, [path], 40)
+    contents = write_archived_files(cluster, "/new", [100_000])
+    assert cluster.recall(list(contents)) == contents
