@@ -9,8 +9,8 @@
 
 **Fix.** A node reads its file system's free space twice a second, on a thread of its own because that call can hang. It
 reports at most that plus its evictable bytes, less its unwritten reservations. The figure thus falls before the first
-refusal, and rises as soon as the file system gains space. Admission is unchanged, and so is the space reported for
-recalls and repacks. Nodes that share a file system each count its free space.
+refusal, and rises as soon as the file system gains space. The placement of uploads follows the figure. A node's own
+admission is unchanged, and so is the space reported for recalls and repacks. Nodes that share a file system each count its free space.
 
 **Cost.** Two `statvfs` calls a second on each buffer node.
 
