@@ -220,15 +220,16 @@ def test_no_node_is_slow_when_all_are_overloaded(undrained_cluster):
 def test_drives_continue_from_the_other_replica_if_a_disk_hangs(undrained_cluster):
     cluster = undrained_cluster
     cluster.write_file("/file", CONTENT)
-    cluster.run_fta("drive", "up", "--all")
-
-    def list_sources():
-        return [name for name in list_holders(cluster) if "fta_buffer_node_active_stream_count 0"
-                not in cluster.get("/metrics", endpoint=cluster.get_node(name)["url"]).text]
-
-    wait_until(lambda: cluster.run_fta_json("status")["tape"]["written_bytes"] > 1e6)
-    with cluster.arm_fault_point("disk.read_error", "pause", node_names=wait_until(list_sources)[:1]) as fault_point:
-        fault_point.wait_until_reached()
+    with contextlib.ExitStack() as faults:
+        with cluster.arm_fault_point("archive.after_block", "pause", role="tape") as drive_pause:
+            cluster.run_fta("drive", "up", "--all")
+            drive_pause.wait_until_reached()
+            disk_pauses = [faults.enter_context(cluster.arm_fault_point("disk.read_error", "pause", node_names=[name]))
+                           for name in list_holders(cluster)]
+        # The drives choose their source, so the disk that they read first stays hung.
+        hung_disk, *_ = wait_until(lambda: [pause for pause in disk_pauses if pause.get_reached_nodes()])
+        disk_pauses.remove(hung_disk)
+        disk_pauses[0].disarm()
         cluster.wait_until_archived(["/file"], REACTION_TIMEOUT_S)
     cluster.check_audit()
 
