@@ -58,6 +58,7 @@ class ReplicaStore {
   // Age is the time for which the node has run since, so that no clock step changes it. Not thread-safe.
   Status trim_quarantine(int64_t max_bytes, double max_age_s);
 
+  std::filesystem::path get_shard_directory(int shard_index) const;
   // The complete replica files of one shard.
   Result<std::vector<StoredReplica>> list_shard(int shard_index) const;
 
@@ -77,7 +78,6 @@ class ReplicaStore {
     int64_t synced_request_count = 0;
   };
 
-  std::filesystem::path get_shard_directory(int shard_index) const;
   Status sync_shard(int shard_index);
   std::filesystem::path get_quarantine_ages_path() const { return directory_ / "quarantine-ages"; }
 

@@ -101,6 +101,7 @@ class Acceptance {
     if (!fs::exists(fs::path(node.data_directory) / "replicas")) return {};
     const buffer::ReplicaStore store(node.data_directory, host_.get_config().cluster_id);
     for (int shard_index = 0; shard_index < buffer::ReplicaStore::kShardCount; ++shard_index) {
+      if (!fs::exists(store.get_shard_directory(shard_index))) continue;  // The first start was interrupted.
       std::vector<catalog::ReplicaKey> keys;
       for (const buffer::StoredReplica& replica : FTA_TRY(store.list_shard(shard_index))) keys.push_back(replica.key);
       const std::string unrecorded = FTA_TRY(run_query(

@@ -148,6 +148,16 @@ def test_file_whose_replicas_were_all_replaced_later_stays(cluster):
     check_files(cluster, contents)
 
 
+def test_acceptance_passes_a_buffer_node_that_had_not_created_all_its_directories(cluster):
+    contents = write_files(cluster, "/older", 1)
+    end_backup(cluster)
+    restore_backup(cluster)
+    next(path for path in cluster.directory.glob("buffer-2/replicas/??") if not any(path.iterdir())).rmdir()
+    cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
+    cluster.up().wait_until_archived(list(contents))
+    check_files(cluster, contents)
+
+
 def test_acceptance_ends_the_halt_if_a_newer_cartridge_has_only_its_memory(cluster):
     cluster.evict(list(contents := write_files(cluster, "/older", 1)))
     end_backup(cluster)
