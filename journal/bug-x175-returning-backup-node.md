@@ -18,3 +18,6 @@ its next stream or base backup.
 **Follow-up.** An independent test of that fix, run by a model, split the move into two edits: one lists the returning node, and the next drops the
 current one. The outdated row still ended the count. An edit now relies on a listed node only while that streams. Test:
 `test_returning_backup_node_that_has_not_run_does_not_replace_the_current_one_after_two_edits`.
+
+**Still open.** An independent test of the fix, run by a model, found that a listed node with a base backup only in an earlier chain ends the count
+while it streams into a linked chain: `record_backup_inventory` does not know `is_current`. A restore then needs the dropped node's directory. No fix has been tried.

@@ -15,3 +15,6 @@ The node does not replace the file by itself, because it could then run on an ol
 
 **Follow-up.** An independent test of the fix, run by a model, found that damage which leaves valid JSON still stopped the machine's nodes. The launcher
 now reads the file as the node does. A file that names another cluster or node still fails `up`, as a wrong directory must.
+
+**Still open.** An independent test of the fix, run by a model, found that a damaged key reads as an empty value, and so as another cluster's
+directory. The expected failure is `test_damaged_key_in_the_state_file_keeps_only_its_node_down`. No fix has been tried.

@@ -21,3 +21,7 @@ such an edit. An independent test of that fix removed the exception.
 So does a copy from before the last move or the upgrade on another machine than the recorded one, because it looks like a former machine's.
 
 **Tests.** `tests/system/test_superseded_disks.py`, `tests/catalog/test_disk_generations.py`.
+
+**Still open.** An independent test of the fix, run by a model, found that a `replace-disk` beside a running server stays pending, and exempts
+the former machine from the check of the generation after a later move. Files archived since the move became `LOST`. The expected failure is
+`test_replace_disk_from_before_a_move_does_not_admit_the_former_machine`. No fix has been tried.

@@ -12,3 +12,6 @@ fenced the running one, and the 20 files archived since the move became `LOST`.
 **Cost.** None. A backup node has no port, so this check does not cover it.
 
 **Test.** `test_node_on_a_former_directory_does_not_fence_the_running_one` in `tests/system/test_pending_changes.py`.
+
+**Still open.** An independent test of the fix, run by a model, found that `up` on the former directory ends a running backup node whose
+`data_directory` lies elsewhere: `attach_disk` registers the disk before the node takes `node.lock`. Commits wait until the node restarts. No fix has been tried.

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 import harness
+import known_bugs
 from test_disk_identity import get_disk_alarms, replace_disk, unmount, wait_for_disk_alarms
 
 pytestmark = pytest.mark.settings(catalog_members=1)
@@ -107,3 +108,13 @@ def test_read_only_disks_keep_only_their_own_nodes_down(cluster):
     nodes = start_in_mount_namespace(cluster, commands)
     cluster.write_file("/file", b"content")
     assert sorted(node["name"] for node in nodes if "read-only" in node["detail"]) == names
+
+
+@known_bugs.expect_failure("X176: a damaged key in node.json stops every node of the machine")
+def test_damaged_key_in_the_state_file_keeps_only_its_node_down(cluster):
+    path = cluster.get_data_directory("buffer-2") / "node.json"
+    cluster.down()
+    path.write_text(path.read_text().replace("cluster_id", "cluster_ie"))
+    result = cluster.run_fta("cluster", "up", check=False)
+    with known_bugs.check_promise():
+        assert result.returncode == 0, result.stderr

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+import known_bugs
 from harness import wait_until
 from inventory_harness import FULL_HOST, Inventory
 from test_disk_identity import get_disk_alarms, replace_disk
@@ -124,3 +125,12 @@ def test_acceptance_of_an_older_catalog_refuses_a_superseded_directory(make_clus
     assert host.query_catalog("SELECT name FROM tapes WHERE intact_length IS NOT NULL") == []
     assert result.returncode != 0 and "is superseded by" in result.stderr
     current.run_fta("cluster", "clear-halt", "--accept-older-catalog", "--dry-run")
+
+
+@known_bugs.expect_failure("X181: a `replace-disk` from before a move lets the former machine take over")
+def test_replace_disk_from_before_a_move_does_not_admit_the_former_machine(make_cluster):
+    inventory = start_inventory(make_cluster, "library")
+    replace_disk(inventory.hosts[FORMER], "moved")
+    move_disk(inventory, FORMER, CURRENT)
+    with known_bugs.check_promise():
+        check_former_host_is_refused(inventory)
