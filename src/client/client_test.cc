@@ -215,6 +215,14 @@ TEST_F(ClientTest, TimeoutReturnsTheLastError) {
   EXPECT_EQ(upload_text({.timeout_s = 0.1}).error().code, ErrorCode::buffer_full);
 }
 
+TEST_F(ClientTest, TimeoutReportsAnEarlierAnswerIfTheLastEndpointIsDown) {
+  script_ = {answer_with_error(ErrorCode::unavailable)};
+  servers_[1].reset();
+  for (int index = 0; index < 4; ++index) {  // The calls start at alternating endpoints.
+    EXPECT_THAT(upload_text({.timeout_s = 1e-9}).error().message, testing::HasSubstr("scripted"));
+  }
+}
+
 TEST_F(ClientTest, DownloadResumesAfterATruncatedResponse) {
   script_ = {serve_content(content_, "1", kHalf), serve_content(content_, "1")};
   EXPECT_TRUE(download_text() == content_);

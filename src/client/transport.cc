@@ -22,6 +22,8 @@ double compute_backoff_s(double first, int count, double limit) {
   return std::min(std::ldexp(first, std::min(count, 20)), limit);
 }
 
+bool is_connect_error(const Error& error) { return error.message.starts_with("connect to "); }
+
 // A gateway is silent for catalog_wait_s before it reports why a call waits, which can exceed the client's timeout.
 void append_timeout_cause(const http::Client& client, const Attempt& attempt, Error& error) {
   constexpr double kProbeTimeoutS = 2;
@@ -81,6 +83,7 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
   double deadline_s = get_monotonic_s() + timeout_s;
   size_t endpoint_index = options.shares_endpoint ? shared_endpoint_index_.load() : next_endpoint_index_++;
   std::set<size_t> unverified_indexes;
+  std::string connected_message;  // Of the last attempt with a connection, which an endpoint that is down would hide.
   for (int index = 0;; ++index, ++endpoint_index) {
     endpoint_index = select_endpoint(endpoint_index);
     if (options.shares_endpoint) shared_endpoint_index_ = endpoint_index;
@@ -107,8 +110,12 @@ Status Transport::retry_request(http::ClientRequest request, CallKind kind, cons
     if (options.on_attempt_error && !options.on_attempt_error(error, index)) return status;
     if (attempt.is_final || !error.is_retryable() || timeout_s <= 0) return status;
     if (attempt.has_progressed) deadline_s = now_s + timeout_s;
+    if (!is_connect_error(error)) connected_message = error.message;
     if (index + 1 < immediate_count) continue;
     if (now_s >= deadline_s) {
+      if (is_connect_error(error) && !connected_message.empty()) {
+        status.error().message += "; an earlier attempt failed with: " + connected_message;
+      }
       if (error.code == ErrorCode::timeout) append_timeout_cause(http_client_, attempt, status.error());
       return status;
     }

@@ -1,10 +1,8 @@
 """`fta stage` and `fta release` report the real state of pins after moves and node failures."""
 
-import os
-
 import pytest
 
-from harness import run_fta, wait_until
+from harness import wait_until
 from test_cli import run_as_user
 from test_cli_outcomes import count_pins, write_files
 
@@ -40,11 +38,7 @@ def test_stage_is_retryable_while_a_pinned_file_is_offline(cluster):
 def test_get_without_the_stage_scope_is_retryable_while_a_pinned_file_is_offline(cluster, tmp_path):
     token = cluster.create_token("reader", "storage.read:/")
     take_pinned_file_offline(cluster)
-    assert run_as_user(cluster, token, "get", "/file", tmp_path, "--timeout", 5, check=False).returncode == 75
-    # The message is that of the last attempt, which must therefore reach a running gateway.
-    endpoint = next(node["url"] for node in cluster.get_nodes("buffer", True) if node["pid"])
-    result = run_fta("get", "/file", tmp_path, "--timeout", 5, check=False,
-                     env=os.environ | {"FTA_ENDPOINT": endpoint, "BEARER_TOKEN": token})
+    result = run_as_user(cluster, token, "get", "/file", tmp_path, "--timeout", 5, check=False)
     assert result.returncode == 75 and "is pinned" in result.stderr, result.stderr
 
 
