@@ -150,6 +150,7 @@ def test_library_of_another_cluster_does_not_halt_this_one(cluster, make_cluster
 
 def test_replicas_on_unmounted_disks_are_unavailable_and_not_lost(cluster):
     cluster.run_fta("drive", "down", "--all")
+    cluster.run_fta("node", "drain", "buffer-0")  # Otherwise the node whose lease ends last can copy the file there.
     cluster.kill("buffer-0")
     wait_until(lambda: cluster.put("/file", b"content", endpoint=1).ok)
     cluster.up()
@@ -157,6 +158,7 @@ def test_replicas_on_unmounted_disks_are_unavailable_and_not_lost(cluster):
         wait_until(lambda: cluster.get_locality("/file") != "DISK")
         assert cluster.get_locality("/file") == "UNAVAILABLE"
         wait_for_disk_alarms(cluster, "buffer-1", "buffer-2")
+        cluster.run_fta("node", "undrain", "buffer-0")
         assert "a write needs 2 of the buffer nodes" in cluster.run_fta("cluster", "up", check=False).stderr
         assert not list(cluster.directory.glob("buffer-[12]/*"))
     assert cluster.up().read_file("/file") == b"content"
