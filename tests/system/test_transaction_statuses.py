@@ -107,7 +107,10 @@ def set_next_transaction_id(catalog, name, transaction_id):
 
 
 def test_members_are_verified_under_subtransactions_across_the_wraparound_of_transaction_ids(make_cluster):
-    catalog = start_catalog(make_cluster().directory, catalog_verify_interval_s=1)
+    # The WAL of this test would otherwise start a checkpoint near its last transaction. PostgreSQL does not open from a
+    # checkpoint during a transaction of over 64 subtransactions, so the killed member would be cloned, not verified.
+    catalog = start_catalog(make_cluster().directory, catalog_verify_interval_s=1,
+                            catalog_parameters="max_wal_size=1GB")
     primary, *standbys = catalog.get_roles()
     catalog.kill_all()
     set_next_transaction_id(catalog, primary, WRAPAROUND_ID - 100_000)
