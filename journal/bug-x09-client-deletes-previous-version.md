@@ -31,7 +31,24 @@ It also suspected that rclone deletes the new version if the 201 is lost, which 
 until rclone's PROPFIND of the file, which follows each upload that it saw succeed. Cost: a batched commit for each of its
 PROPFINDs of a file. Test: `test_rclone_cleanup_after_a_lost_response_keeps_the_file`.
 
-**Still open.** gfal2, and an upload of rclone whose failure is unknown to both the catalog and the gateway that gets the DELETE:
-it reached no gateway, or one that cannot verify its token, or one that cannot reach the catalog and then restarts or is
-bypassed. That DELETE equals a deliberate one.
-The expected failure is `test_rclone_cleanup_after_a_lost_upload_keeps_the_file`.
+**A review**, run by a model, listed more uploads that leave no record: the PUT is lost or refused for `max_connections`, or its
+token is revoked or cannot be verified. This journal had claimed that the DELETE then equals a deliberate one. A trace of rclone 1.60
+refuted that:
+
+| Command | Requests |
+|---|---|
+| `copy`, `copyto`, `rcat` with a failed PUT | PROPFIND, **MKCOL of the parent**, PUT, DELETE after 1 s |
+| `deletefile`, `moveto` | PROPFIND of the file, DELETE |
+| `delete`, `move`, `sync` | PROPFIND of `directory/`, any transfers, DELETE |
+
+The catalog now counts each user's MKCOLs of an existing directory that no PUT or MOVE has followed. While one is left, for at most 15
+minutes, rclone's DELETE of a file there gets 412. A later listing or PROPFIND of the file lifts that, so a delete after `rclone mkdir`
+works. Cost: one more batched commit for each MKCOL, PUT, MOVE, PROPFIND and DELETE of rclone. A deliberate DELETE during that user's
+uploads to the directory waits up to 1 s for them to arrive, and can then be refused. With 300 uploads and 40 deletes, `sync
+--delete-during` had no refusal at the default of 4 transfers. At 32 it had 32, and succeeded in rclone's second attempt. Tests:
+`test_rclone_cleanup_after_a_lost_upload_keeps_the_file` and the three after it.
+
+**Still open.** gfal2, and an upload of rclone that no gateway could
+record, in two cases in which the requests do equal those of `rclone delete`: the file lies directly under the remote's `url`, for which
+rclone sends no MKCOL; or another rclone of that user lists the directory or the file between the MKCOL and the DELETE. The expected
+failure is `test_rclone_cleanup_after_a_lost_upload_to_the_root_keeps_the_file`.

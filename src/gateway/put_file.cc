@@ -11,6 +11,7 @@
 #include "gateway/header_fields.h"
 #include "gateway/paths.h"
 #include "gateway/transfer_record.h"
+#include "gateway/upload_intents.h"
 #include "tape/format.h"
 
 namespace fta::gateway {
@@ -253,6 +254,7 @@ Result<catalog::UploadOutcome> receive_file(const Call& call, std::optional<Tran
   FTA_TRY(call.principal.require_permission(auth::Permission::create, call.path));
   FTA_TRY(check_new_path(call.path));
   if (record) FTA_TRY(record->open_or_renew());
+  FTA_TRY(match_upload_intent(call, call.path));
   if (!call.get_header("Content-Range").empty()) {
     return make_error(ErrorCode::invalid_argument, "PUT does not support Content-Range: a file is written whole");
   }

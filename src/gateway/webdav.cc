@@ -6,6 +6,7 @@
 #include "gateway/multistatus.h"
 #include "gateway/paths.h"
 #include "gateway/put_file.h"
+#include "gateway/upload_intents.h"
 
 namespace fta::gateway {
 namespace {
@@ -30,6 +31,7 @@ Status handle_delete(const Call& call) {
   if (call.deletes_after_failed_upload()) {
     FTA_TRY(call.gateway.failed_uploads.check_delete(call.gateway.get_catalog(), {call.principal.subject, call.path}));
   }
+  FTA_TRY(check_upload_intents(call));
   const catalog::DeleteEntry operation{FTA_TRY(call.get_identity()), call.path,
                                        boost::iequals(call.get_header("Depth"), "infinity")};
   FTA_FAULT_POINT("delete.before_commit");
@@ -49,8 +51,9 @@ Status handle_mkcol(const Call& call) {
   FTA_TRY(call.exchange.check_credential());
   const auto outcome = call.gateway.get_catalog().call(catalog::MakeDirectory{FTA_TRY(call.get_identity()), call.path});
   if (outcome) return call.exchange.send_response({201});
-  if (outcome.error().code == ErrorCode::already_exists) return call.respond_with_error(outcome.error(), 405);
-  return tl::unexpected(outcome.error());
+  if (outcome.error().code != ErrorCode::already_exists) return tl::unexpected(outcome.error());
+  FTA_TRY(record_upload_intent(call));
+  return call.respond_with_error(outcome.error(), 405);
 }
 
 Status handle_move(const Call& call) {
@@ -60,6 +63,7 @@ Status handle_move(const Call& call) {
   FTA_TRY(check_not_reserved(*destination));
   FTA_TRY(check_new_path(*destination));
   FTA_TRY(call.principal.require_move_permission(call.path, *destination));
+  FTA_TRY(match_upload_intent(call, *destination));
   const bool is_exclusive = FTA_TRY(call.forbids_overwrite());
   const bool may_replace = !is_exclusive && call.principal.has_permission(auth::Permission::modify, *destination);
   const auto outcome = call.gateway.get_catalog().call(catalog::MoveEntry{
@@ -82,6 +86,7 @@ Status handle_propfind(const Call& call) {
   FTA_TRY(check_propfind_body(FTA_TRY(call.exchange.read_body(kMaxBodyBytes))));
   const catalog::Entry entry = FTA_TRY(call.look_up_visible_entry());
   FTA_TRY(confirm_upload_receipt(call, entry));
+  FTA_TRY(lift_upload_intents(call, entry));
   std::optional<Quota> quota;
   if (entry.is_directory && depth == "0") {
     quota =

@@ -17,10 +17,12 @@ HARMLESS_OPERATIONS = {
         list_deletes list_directory list_drives list_libraries list_lost_files list_migrations list_nodes list_pools
         list_protected_directories list_queues list_replicas list_revocations list_segments list_stage_requests
         list_storage_classes list_tapes load_membership look_up_disk look_up_entry open_session begin_import
-        check_resumed_read check_cleanup_delete list_erase_permits scan_deletes check_backup_wait""",
+        check_resumed_read check_cleanup_delete list_erase_permits scan_deletes check_backup_wait
+        check_upload_intents""",
     "is a report that the next one replaces, or that expires": """
         get_node_changes report_drives send_heartbeat store_reports sync_drives raise_disk_alarm record_cut_read
-        record_failed_replacement report_scan_error open_transfer close_transfer renew_upload""",
+        record_failed_replacement report_scan_error open_transfer close_transfer renew_upload record_upload_intent
+        match_upload_intent clear_upload_intents exempt_from_upload_intents""",
     "is fenced by its term, mount or generation, and checks its facts under their locks": """
         acquire_leadership apply_decisions expire_records get_scheduler_view reroute_recalls begin_term begin_mount
         claim_archive_jobs defer_archive_job end_mount get_prefetch_offer get_recall_jobs record_segments

@@ -97,11 +97,49 @@ def test_rclone_cleanup_after_a_lost_response_keeps_the_file(shared_cluster, dir
     assert shared_cluster.get(f"{directory}/file").status_code == 404
 
 
-@known_bugs.expect_failure("X9: rclone deletes the previous version after an upload that reached no gateway")
-def test_rclone_cleanup_after_a_lost_upload_keeps_the_file(shared_cluster, directory, tmp_path):
-    fail_upload(shared_cluster, f"{directory}/file", tmp_path, after_head=drop_upload)
+def invalidate_upload_token(request):
+    if request.command == "PUT":
+        request.headers.replace_header("Authorization", "Bearer invalid")
+
+
+@pytest.mark.parametrize("hook", [drop_upload, invalidate_upload_token])
+def test_rclone_cleanup_after_a_lost_upload_keeps_the_file(shared_cluster, directory, tmp_path, hook):
+    fail_upload(shared_cluster, f"{directory}/file", tmp_path, after_head=hook)
+    assert shared_cluster.read_file(f"{directory}/file") == b"previous"
+    run_client(shared_cluster, "rclone", "deletefile", "--retries=1", f":webdav:{directory}/file")
+
+
+@known_bugs.expect_failure("X9: rclone sends no MKCOL before an upload to the root of its remote")
+def test_rclone_cleanup_after_a_lost_upload_to_the_root_keeps_the_file(shared_cluster, directory, tmp_path):
+    fail_upload(shared_cluster, directory, tmp_path, after_head=drop_upload)
     with known_bugs.check_promise():
-        assert shared_cluster.read_file(f"{directory}/file") == b"previous"
+        assert shared_cluster.read_file(directory) == b"previous"
+
+
+def test_other_rclone_transfers_do_not_end_the_protection_of_a_lost_upload(shared_cluster, directory, tmp_path):
+    def copy_and_drop(request):
+        if request.command == "PUT":
+            run_client(shared_cluster, "rclone", "copy", tmp_path / "other", f":webdav:{directory}")
+            run_client(shared_cluster, "rclone", "moveto", f":webdav:{directory}/other", f":webdav:{directory}/moved")
+            raise ConnectionError
+
+    (tmp_path / "other").write_bytes(b"other")
+    fail_upload(shared_cluster, f"{directory}/file", tmp_path, after_head=copy_and_drop)
+    assert [shared_cluster.read_file(f"{directory}/{name}") for name in ("file", "moved")] == [b"previous", b"other"]
+
+
+@pytest.mark.parametrize("command", ["delete {remote}", "deletefile {remote}/old", "sync {local} {remote}",
+                                     "move {remote} {local}", "moveto {remote}/old {local}/old",
+                                     "move {remote} {remote}-moved"])
+def test_rclone_deletes_after_a_mkcol_without_an_upload(shared_cluster, directory, tmp_path, command):
+    for path in (f"{directory}/old", f"{directory}-moved/old"):
+        shared_cluster.write_file(path, path.encode())
+    for index in range(12):
+        (tmp_path / str(index)).write_bytes(b"new")
+    run_client(shared_cluster, "rclone", "mkdir", f":webdav:{directory}")
+    arguments = command.format(remote=f":webdav:{directory}", local=tmp_path).split()
+    run_client(shared_cluster, "rclone", "--retries=1", *arguments)
+    assert shared_cluster.get(f"{directory}/old").status_code == 404
 
 
 RECURSIVE_COMMANDS = pytest.mark.parametrize("command", [("gfal-copy", "-r"), ("davix-get", "-r", "2")],
