@@ -20,3 +20,8 @@ proxied range, against 1.28 and 1.43 before. The change for uploads was within t
 this and an earlier version cannot read from each other, and get errors. An upgrade already stops the whole cluster.
 
 **Test.** `tests/system/test_corrupting_links.py`, and `PeersTest` in `local_replicas_test.cc`.
+
+**A review**, run by a model, found the link from a tape server to the node that relays a deleted copy. Only the command's Adler-32
+covered it, so a change of +1, -2 and +1 in three bytes was extracted with status 0. The tape server now appends a CRC32C, and the
+relay sends the last bytes only if that matches. Cost: a CRC32C on both nodes. Test:
+`test_extraction_fails_after_a_corruption_that_keeps_the_adler32`.

@@ -9,6 +9,10 @@ namespace fta {
 inline constexpr const char* kDeletedCopyPrefix = "/api/admin/deleted-copies/";  // On buffer nodes.
 inline constexpr const char* kExtractionPrefix = "/api/internal/extract/";       // On tape servers.
 
+// A tape server follows the copy's bytes with their CRC32C, which the relaying node verifies and removes.
+inline constexpr int64_t kExtractionChecksumBytes = 8;
+inline std::string format_extraction_checksum(uint32_t crc32c) { return fmt::format("{:08x}", crc32c); }
+
 struct CopyAddress {
   std::string tape;
   int64_t position = 0;

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "common/checksum.h"
 #include "common/clock.h"
 #include "common/copy_address.h"
 #include "http/digests.h"
@@ -53,10 +54,14 @@ void add_extraction_route(const node::NodeContext& context, const LibraryConfig&
       return make_error(ErrorCode::not_found, "position {} of tape {} no longer holds file {}", address.position,
                         address.tape, address.file_id);
     }
-    FTA_TRY(exchange.begin_response(200, {{"Digest", http::format_digest(header->adler32)}}, header->size));
-    const auto sent =
-        reader.extract_file(address.position, [&](std::string_view data) { return exchange.write(data); });
-    if (sent) return {};
+    FTA_TRY(exchange.begin_response(200, {{"Digest", http::format_digest(header->adler32)}},
+                                    header->size + kExtractionChecksumBytes));
+    uint32_t crc32c = 0;
+    const auto sent = reader.extract_file(address.position, [&](std::string_view data) {
+      crc32c = compute_crc32c(data, crc32c);
+      return exchange.write(data);
+    });
+    if (sent) return exchange.write(format_extraction_checksum(crc32c));
     if (sent.error().code == ErrorCode::corrupt) damage->record_damage(exchange.get_request().path, sent.error());
     return tl::unexpected(sent.error());
   };
