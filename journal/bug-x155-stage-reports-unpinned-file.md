@@ -9,3 +9,6 @@
 **Fix.** It looks up each path, and requires a pin. Cost: one request for each file in place of one for 100,000; `--no-wait` makes none.
 
 **Test.** `test_stage_fails_for_a_path_whose_pinned_file_was_replaced` in `tests/system/test_cli_pins.py`.
+
+**A review**, run by a model, found that any pin satisfied the check. If another user had pinned the new file, the status was 0, and that
+user's release evicted it. The lookup now counts only the pins of the command's request. The same test covers it.

@@ -178,8 +178,8 @@ void add_user_route(const node::NodeContext& context, const char* target, Permis
 void add_stat_route(const node::NodeContext& context) {
   const auto handle = [&context](http::Exchange& exchange, const auth::Principal& principal) -> Status {
     const auto operation = FTA_TRY(read_operation<catalog::LookUpEntry>(exchange, principal, Effect::none));
-    return exchange.respond_json(FTA_TRY(
-        node::look_up_visible_entry(context.get_catalog(), principal, operation.path, operation.include_details)));
+    return exchange.respond_json(FTA_TRY(node::look_up_visible_entry(
+        context.get_catalog(), principal, operation.path, operation.include_details, operation.stage_request_id)));
   };
   context.add_route("POST", kStatTarget, Permission::authenticated, handle);
 }

@@ -61,7 +61,8 @@ struct LookUpEntry {
   std::string path;
   FileId file_id;
   bool include_details = false;
-  FTA_FIELDS(LookUpEntry, path, file_id, include_details)
+  std::string stage_request_id;  // If not empty, Entry::is_pinned counts only the pins of this request.
+  FTA_FIELDS(LookUpEntry, path, file_id, include_details, stage_request_id)
 };
 
 struct PathLocality {

@@ -80,9 +80,11 @@ Status report_failures(client::Client& client, const std::vector<catalog::StageF
 }
 
 // While the command waits for other files, a pin can end, a replica's node can fail, and another file can take a path.
-Status report_evicted_files(client::Client& client, const std::vector<std::string>& paths, Progress& progress) {
+// Another request's pin does not count, because its owner can release it at any time.
+Status report_evicted_files(client::Client& client, const std::string& request_id,
+                            const std::vector<std::string>& paths, Progress& progress) {
   return run_in_parallel(paths.size(), kMetadataThreadCount, [&](size_t index) -> Status {
-    const auto entry = client.get_entry(paths[index]);
+    const auto entry = client.get_staged_entry(paths[index], request_id);
     if (!entry && (entry.error().is_retryable() || entry.error().code == ErrorCode::unauthenticated))
       return tl::unexpected(entry.error());
     if (entry && !entry->is_directory && is_online(entry->locality) && (entry->is_pinned || entry->size == 0))
@@ -167,13 +169,17 @@ Status stage_files(const Session& session, const StageOptions& options) {
   std::fflush(stdout);
   if (options.returns_at_once || file_count == 0) return outcome;
   Progress progress(file_count, 0);
-  std::vector<std::string> staged_paths;
-  FTA_TRY(wait_for_recalls(session, request_ids, progress, [&](const std::string&, const auto& paths) -> Status {
-    progress.add_files(std::ssize(paths));
-    staged_paths.insert(staged_paths.end(), paths.begin(), paths.end());
-    return {};
-  }));
-  FTA_TRY(report_evicted_files(session.client, staged_paths, progress));
+  std::map<std::string, std::vector<std::string>> staged_paths_by_request;
+  FTA_TRY(
+      wait_for_recalls(session, request_ids, progress, [&](const std::string& request_id, const auto& paths) -> Status {
+        progress.add_files(std::ssize(paths));
+        std::vector<std::string>& staged_paths = staged_paths_by_request[request_id];
+        staged_paths.insert(staged_paths.end(), paths.begin(), paths.end());
+        return {};
+      }));
+  for (const auto& [request_id, paths] : staged_paths_by_request) {
+    FTA_TRY(report_evicted_files(session.client, request_id, paths, progress));
+  }
   FTA_TRY(progress.report_outcome());
   if (!session.is_json)
     fmt::print("{} online and pinned until `fta release` or the end of the pin lifetime\n",

@@ -120,6 +120,11 @@ Result<catalog::Entry> Client::get_entry(const std::string& path, const CallOpti
   return call<catalog::Entry>(kStatTarget, catalog::LookUpEntry{.path = path, .include_details = true}, options);
 }
 
+Result<catalog::Entry> Client::get_staged_entry(const std::string& path, const std::string& request_id) {
+  return call<catalog::Entry>(
+      kStatTarget, catalog::LookUpEntry{.path = path, .include_details = true, .stage_request_id = request_id});
+}
+
 Status Client::list_directory(const std::string& path, const std::function<Status(const catalog::Entry&)>& visit,
                               const CallOptions& options, bool is_names_only) {
   const catalog::ListDirectory first_request{.path = path, .is_names_only = is_names_only};

@@ -89,6 +89,8 @@ class Client {
   Result<FileDigest> get_file(const Download& download, const CallOptions& options = {});
 
   Result<catalog::Entry> get_entry(const std::string& path, const CallOptions& options = {});
+  // The same, but is_pinned counts only the pins of that stage request.
+  Result<catalog::Entry> get_staged_entry(const std::string& path, const std::string& request_id);
   // Calls `visit` for each child, in byte order of the names. An error from `visit` ends the call.
   Status list_directory(const std::string& path, const std::function<Status(const catalog::Entry&)>& visit,
                         const CallOptions& options = {}, bool is_names_only = false);

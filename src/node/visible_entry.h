@@ -9,6 +9,7 @@ namespace fta::node {
 
 // A directory above the token's scope is visible too, since clients look up the ancestors of a file.
 Result<catalog::Entry> look_up_visible_entry(catalog::Catalog& catalog, const auth::Principal& principal,
-                                             const std::string& path, bool includes_details = false);
+                                             const std::string& path, bool includes_details = false,
+                                             const std::string& stage_request_id = {});
 
 }  // namespace fta::node

@@ -51,9 +51,14 @@ def test_path_outside_the_stage_scope_fails_permanently_and_alone(cluster, tmp_p
     assert (tmp_path / "first/own/file").read_bytes() == b"content"
 
 
-def test_stage_fails_for_a_path_whose_pinned_file_was_replaced(cluster):
+@pytest.mark.parametrize("has_other_pin", [False, True])
+def test_stage_fails_for_a_path_whose_pinned_file_was_replaced(cluster, has_other_pin):
     write_files(cluster, "/data", "kept", "replaced")
     request_id, = cluster.run_fta_json("stage", "/data")["request_ids"]
     write_files(cluster, "/data", "replaced")
+    if has_other_pin:
+        token = cluster.create_token("other", "storage.read:/", "storage.stage:/")
+        run_fta("stage", "/data/replaced",
+                env=os.environ | {"FTA_ENDPOINT": cluster.endpoints[0], "BEARER_TOKEN": token})
     result = cluster.run_fta("stage", "--request", request_id, check=False)
     assert result.returncode == 1 and "/data/replaced" in result.stderr and "/data/kept" not in result.stderr

@@ -12,13 +12,17 @@ SELECT *, CASE WHEN is_directory
                              to_jsonb(raise_name_damage(parent_id, name))) END description
 FROM entries;
 
-CREATE FUNCTION describe_file_details(id bigint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION describe_file_details(id bigint, stage_request_id text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN jsonb_build_object(
     'storage_class', (SELECT name FROM storage_classes
                       WHERE class_id = (SELECT class_id FROM files WHERE has_key(file_id, id))),
     'crc32c', (SELECT crc32c FROM files WHERE has_key(file_id, id)),
-    'is_pinned', (SELECT is_pinned FROM file_states WHERE has_key(file_id, id)),
+    'is_pinned', CASE WHEN stage_request_id <> ''
+                      THEN EXISTS (SELECT FROM stage_files
+                                   WHERE has_key(file_id, id) AND state = 'completed'
+                                         AND replace(request_id::text, '-', '') = lower(stage_request_id))
+                      ELSE (SELECT is_pinned FROM file_states WHERE has_key(file_id, id)) END,
     'tape_copies', (
       SELECT jsonb_agg(jsonb_build_object('copy_number', copy_number, 'tape', tape_name, 'position', position,
                                           'library', (SELECT name FROM libraries
@@ -33,14 +37,16 @@ BEGIN
     SELECT coalesce(
       (SELECT description
               || jsonb_build_object('replicas', (SELECT replica_locations FROM file_states WHERE has_key(file_id, id)))
-              || CASE WHEN include_details AND NOT is_directory THEN describe_file_details(id) ELSE '{}' END
+              || CASE WHEN include_details AND NOT is_directory THEN describe_file_details(id, stage_request_id)
+                      ELSE '{}' END
        FROM described_entries WHERE has_key(entry_id, id) LIMIT 1),
       CASE WHEN requested_id IS NULL THEN fail_not_found(path)
            ELSE make_error('not_found', format('file %s has been deleted', requested_id)) END)
-    FROM (SELECT path, include_details, file_id requested_id,
+    FROM (SELECT path, include_details, stage_request_id, file_id requested_id,
                  CASE WHEN file_id IS NULL THEN (SELECT entry_id FROM select_resolution(path))
                       WHEN get_path(file_id) IS NOT NULL THEN file_id END id
-          FROM jsonb_to_recordset(requests) request (path text, file_id bigint, include_details boolean)
+          FROM jsonb_to_recordset(requests)
+               request (path text, file_id bigint, include_details boolean, stage_request_id text)
           OFFSET 0) resolved);
 END $$;
 
