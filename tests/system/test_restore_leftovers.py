@@ -20,7 +20,13 @@ def test_restored_member_forgets_members_that_were_lost_with_their_machines(make
                                                                             is_restored_first):
     inventory = Inventory(make_cluster, 103, backup_nodes=1, start_timeout_s=60)
     inventory.entries = {0: FULL_HOST, 1: DATA_HOST, 2: MEMBER_HOST, 3: MEMBER_HOST}
-    inventory.start_hosts()
+    inventory.write_file()
+    for index in inventory.entries:
+        inventory.start_host(index)
+    # start_timeout_s is the limit after the restore. The first clones and base backup get twice that, the default.
+    result = inventory.start_host(3, "--wait", check=False)
+    assert result.returncode == 0 or "not ready after" in result.stderr, result.stderr
+    inventory.start_host(3, "--wait")
     host = inventory.hosts[0]
     host.write_file("/file", b"content")
     for index in (2, 3):
