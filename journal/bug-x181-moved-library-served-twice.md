@@ -22,6 +22,13 @@ So does a copy from before the last move or the upgrade on another machine than 
 
 **Tests.** `tests/system/test_superseded_disks.py`, `tests/catalog/test_disk_generations.py`.
 
-**Still open.** An independent test of the fix, run by a model, found that a `replace-disk` beside a running server stays pending, and exempts
-the former machine from the check of the generation after a later move. Files archived since the move became `LOST`. The expected failure is
-`test_replace_disk_from_before_a_move_does_not_admit_the_former_machine`. No fix has been tried.
+**Follow-up.** An independent test of the fix, run by a model, found that a `replace-disk` beside a running server stayed pending, and exempted
+the former machine from the check of the generation after a later move. Files archived since the move became `LOST`. A replacement that was
+never started had the same effect.
+
+Now nothing is exempt. `replace-disk` gives the directory the catalog's current generation, so a later move supersedes it like any other.
+The command must also work without the catalog. It then uses the machine's Unix time in milliseconds, and each new generation is at least the catalog's time.
+
+It waits up to 1 s for the catalog. Only without an answer do clocks matter: one that is behind can make a second `replace-disk` necessary, and an unused
+replacement outranks a later one elsewhere for as long as its machine's clock was ahead. The tests are
+`test_replace_disk_from_before_a_move_does_not_admit_the_former_machine` and the two that follow it.

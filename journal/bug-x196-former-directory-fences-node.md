@@ -13,5 +13,7 @@ fenced the running one, and the 20 files archived since the move became `LOST`.
 
 **Test.** `test_node_on_a_former_directory_does_not_fence_the_running_one` in `tests/system/test_pending_changes.py`.
 
-**Still open.** An independent test of the fix, run by a model, found that `up` on the former directory ends a running backup node whose
-`data_directory` lies elsewhere: `attach_disk` registers the disk before the node takes `node.lock`. Commits wait until the node restarts. No fix has been tried.
+**Follow-up.** An independent test of the fix, run by a model, found that `up` on the former directory ended a running backup node whose
+`data_directory` lies elsewhere, and commits waited until it restarted. `attach_disk` registered the disk for the former directory, which fenced the
+running node, before the second process failed to take `node.lock`. Every role now holds that lock while it registers its disk, and exits if
+another process has it. The test has a case for this.

@@ -30,7 +30,7 @@ struct DiskRecord {
   bool has_run = false;
   std::vector<TapeLength> tapes;       // All those of a library.
   std::optional<std::string> machine;  // The only one that may serve the disk. Earlier versions recorded none.
-  int64_t generation = 0;              // Increases with each change of disk_id or machine.
+  int64_t generation = 0;              // Increases with each change of disk_id or machine, to at least its Unix ms.
   FTA_FIELDS(DiskRecord, disk_id, has_run, tapes, machine, generation)
 };
 

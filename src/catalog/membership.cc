@@ -32,6 +32,32 @@ double draw_heartbeat_delay_s(double interval_s) {
   return slot_s * std::floor((now_s + interval_s) / slot_s + 2 * draw_fraction() - 0.5) - now_s;
 }
 
+// parse_json would read a damaged key as an absent one. Version 0.1.0 wrote fewer keys, but no others.
+Status check_keys(const json::value& stored, const json::value& known) {
+  if (!stored.is_object() || !known.is_object()) return {};
+  for (const auto& member : stored.get_object()) {
+    const json::value* field = known.get_object().if_contains(member.key());
+    if (field == nullptr) {
+      return make_error(ErrorCode::invalid_argument, "unknown key {}", format_json(std::string(member.key())));
+    }
+    FTA_TRY(check_keys(member.value(), *field));
+  }
+  return {};
+}
+
+Result<NodeState> parse_node_state(std::string_view text) {
+  const json::value stored = FTA_TRY(parse_json(text));
+  NodeState state = FTA_TRY(from_json<NodeState>(stored));
+  if (state.format_version != NodeState::kFormatVersion) {
+    return make_error(ErrorCode::invalid_argument, "unknown format_version {}", state.format_version);
+  }
+  FTA_TRY(check_keys(stored, to_json(state)));
+  if (state.cluster_id.empty() || state.node_name.empty()) {
+    return make_error(ErrorCode::invalid_argument, "cluster_id or node_name is missing");
+  }
+  return state;
+}
+
 Result<CatalogPosition> read_position(const ClusterConfig& config, const NodeConfig& node) {
   const Result<NodeState> result = read_node_state(node.data_directory);
   if (!result && result.error().code == ErrorCode::not_found) return CatalogPosition{};
@@ -59,23 +85,23 @@ void exit_with_alarm(const Error& error) {
 
 Result<NodeState> read_node_state(const std::filesystem::path& data_directory) {
   const std::filesystem::path path = data_directory / kNodeStateFile;
-  Result<NodeState> state = read_file(path).and_then(parse_json<NodeState>);
+  Result<NodeState> state = read_file(path).and_then(parse_node_state);
   if (!state) return make_error(state.error().code, "{}: {}", path.native(), state.error().message);
-  if (state->format_version != NodeState::kFormatVersion) {
-    return make_error(ErrorCode::invalid_argument, "{} has the unknown format_version {}", path.native(),
-                      state->format_version);
-  }
   return state;
+}
+
+Result<File> lock_data_directory(const std::filesystem::path& data_directory) {
+  File file = FTA_TRY(File::open(data_directory / "node.lock", O_RDWR | O_CREAT));
+  if (FTA_TRY(file.try_lock())) return file;
+  return make_error(ErrorCode::already_exists, "another process is using the data directory {}",
+                    data_directory.native());
 }
 
 Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config, const NodeConfig& node) {
   std::unique_ptr<Membership> self(new Membership);
   const std::filesystem::path directory = node.data_directory;
   FTA_TRY(create_synced_directories(directory));
-  self->directory_lock_ = FTA_TRY(File::open(directory / "node.lock", O_RDWR | O_CREAT));
-  if (!FTA_TRY(self->directory_lock_.try_lock())) {
-    return make_error(ErrorCode::already_exists, "another process is using the data directory {}", directory.native());
-  }
+  self->directory_lock_ = FTA_TRY(lock_data_directory(directory));
   self->cluster_id_ = config.cluster_id;
   self->node_name_ = node.name;
   self->role_ = node.role;

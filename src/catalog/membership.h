@@ -28,6 +28,9 @@ struct NodeState {
 // Fails with `not_found` if no node has joined from `data_directory`.
 Result<NodeState> read_node_state(const std::filesystem::path& data_directory);
 
+// The lock lasts until the file closes. Fails with `already_exists` if another process has it.
+Result<File> lock_data_directory(const std::filesystem::path& data_directory);
+
 // Logs `error`, and terminates the process with Membership::kHaltExitStatus.
 [[noreturn]] void exit_with_alarm(const Error& error);
 

@@ -7,6 +7,7 @@
 
 #include "catalog/membership.h"
 #include "common/checksum.h"
+#include "common/clock.h"
 #include "common/file.h"
 #include "common/random.h"
 #include "tape/cartridge_files.h"
@@ -69,7 +70,7 @@ Status check_disk_id(const Disk& disk, const std::string& disk_id, const Result<
                     replacement_id ? "`replace-disk` has accepted" : "the catalog records", expected_id);
 }
 
-// The catalog's generation of the disk at the directory's last admission. A copy has its original's.
+// The generation of the disk at the directory's last admission or `replace-disk`. A copy has its original's.
 struct GenerationRecord {
   int64_t generation = 0;
   FTA_FIELDS(GenerationRecord, generation)
@@ -94,17 +95,21 @@ Status check_generation(const Disk& disk, const std::string& machine, int64_t st
                     machine, *record.machine);
 }
 
-// A full disk is still admitted, and its next start repeats the write.
 Status store_generation(const Disk& disk, int64_t generation) {
   const fs::path path = get_generation_path(disk);
   const fs::path temporary_path = path.native() + "." + generate_random_id();  // Other tape servers write it too.
   Status status = replace_file(temporary_path, format_json(GenerationRecord{generation}) + "\n");
   if (status) status = rename_file(temporary_path, path);
-  if (!status) {
-    spdlog::warn("cannot record the generation of {}: {}", disk.owner.name, status.error().message);
-    FTA_TRY(remove_file(temporary_path.native() + ".tmp"));
-  }
-  return sync_directory(disk.directory);
+  if (!status) FTA_TRY(remove_file(temporary_path.native() + ".tmp"));
+  return status;
+}
+
+// Returns the generation that is current at this call. Without the catalog it is this machine's time, which exceeds
+// the generations so far and precedes later ones, unless the clock is wrong.
+int64_t look_up_current_generation(const Disk& disk, catalog::Catalog& catalog) {
+  constexpr double kTimeoutS = 1;
+  const auto record = catalog.call(catalog::LookUpDisk{disk.owner}, kTimeoutS);
+  return record ? record->generation : static_cast<int64_t>(1000 * get_unix_time_s());
 }
 
 Status create_usage_marker(const Disk& disk) {
@@ -141,7 +146,8 @@ std::string describe_machine(const NodeConfig& node, const fs::path& cluster_dir
 
 // The tape servers of a library run this concurrently. The reads are in the reverse order of the writes, so that one
 // server's partial progress never looks like a missing disk to another.
-Result<Admission> admit_disk(const Disk& disk, const std::string& machine, catalog::Catalog& catalog) {
+Result<Admission> admit_disk(const Disk& disk, const std::string& machine, const fs::path& data_directory,
+                             catalog::Catalog& catalog) {
   const Result<std::string> replacement_id = read_file(disk.replacement_path);
   const int64_t stored_generation = read_generation(disk);
   const catalog::DiskRecord record = FTA_TRY(catalog.call(catalog::LookUpDisk{disk.owner}));
@@ -156,7 +162,11 @@ Result<Admission> admit_disk(const Disk& disk, const std::string& machine, catal
     disk_id = FTA_TRY(create_disk_id(disk));
   }
   FTA_TRY(check_disk_id(disk, *disk_id, replacement_id, record.disk_id));
-  if (!replacement_id) FTA_TRY(check_generation(disk, machine, stored_generation, record));
+  FTA_TRY(check_generation(disk, machine, stored_generation, record));
+  // The holder can be this node, started from another cluster directory, which RegisterDisk would fence. Other errors
+  // are left to Membership::join, which also creates a tape server's data_directory.
+  const Result<File> lock = catalog::lock_data_directory(data_directory);
+  if (!lock && lock.error().code == ErrorCode::already_exists) return tl::unexpected(lock.error());
   const catalog::RegisterDisk request{.owner = disk.owner,
                                       .disk_id = *disk_id,
                                       .previous_disk_id = record.disk_id,
@@ -164,7 +174,13 @@ Result<Admission> admit_disk(const Disk& disk, const std::string& machine, catal
                                       .directory_generation = stored_generation,
                                       .machine = machine};
   const int64_t generation = FTA_TRY(catalog.call(request)).generation;
-  if (generation != stored_generation) FTA_TRY(store_generation(disk, generation));
+  if (generation != stored_generation) {
+    // A full disk is still admitted, and its next start repeats the write.
+    if (const Status status = store_generation(disk, generation); !status) {
+      spdlog::warn("cannot record the generation of {}: {}", disk.owner.name, status.error().message);
+    }
+    FTA_TRY(sync_directory(disk.directory));
+  }
   if (replacement_id) FTA_TRY(remove_file(disk.replacement_path));
   if (const Status status = create_usage_marker(disk); !status) {  // The secrets directory can be read-only.
     spdlog::warn("only the catalog records that {} has a disk: {}", disk.owner.name, status.error().message);
@@ -176,7 +192,7 @@ Status check_disk_presence(const Disk& disk, const std::string& machine, const c
   const Result<std::string> replacement_id = read_file(disk.replacement_path);
   if (const std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk))) {
     FTA_TRY(check_disk_id(disk, *disk_id, replacement_id, record.disk_id));
-    return replacement_id ? Status() : check_generation(disk, machine, read_generation(disk), record);
+    return check_generation(disk, machine, read_generation(disk), record);
   }
   if (replacement_id || record.disk_id || has_file(disk.usage_marker_path)) return make_missing_identity_error(disk);
   return {};
@@ -189,13 +205,17 @@ std::string describe_unavailable_disk(const Disk& disk, const Error& error) {
                      is_superseded ? "the other is gone" : "it was replaced");
 }
 
-Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks) {
+Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks, catalog::Catalog& catalog) {
   FTA_TRY(check_other_kinds(disk, local_disks));
   if (const auto existing_id = read_disk_id(disk); !existing_id) {
     if (existing_id.error().code != ErrorCode::corrupt) return tl::unexpected(existing_id.error());
     FTA_TRY(remove_file(disk.directory / disk.get_identity_file_name()));
   }
-  return replace_file(disk.replacement_path, FTA_TRY(create_disk_id(disk)));
+  const int64_t generation = look_up_current_generation(disk, catalog);
+  FTA_TRY(replace_file(disk.replacement_path, FTA_TRY(create_disk_id(disk))));
+  if (generation <= read_generation(disk)) return {};
+  FTA_TRY(store_generation(disk, generation));
+  return sync_directory(disk.directory);
 }
 
 }  // namespace fta::disk

@@ -19,8 +19,9 @@ struct Admission {
 // directory is admitted if it has the identity that an operator has accepted or else the recorded one, or if the owner
 // has never had an identity and no recorded data is missing from it. Otherwise nothing is written to it, and the error
 // says why. `unavailable` and `halted` are errors of the catalog. `fenced` means that a copy on another machine has
-// superseded the directory.
-Result<Admission> admit_disk(const Disk& disk, const std::string& machine, catalog::Catalog& catalog);
+// superseded the directory, and `already_exists` that another process uses the node's `data_directory`.
+Result<Admission> admit_disk(const Disk& disk, const std::string& machine, const std::filesystem::path& data_directory,
+                             catalog::Catalog& catalog);
 
 // Fails if the directory is another owner's, has no identity although the owner has had one, or has an identity or
 // a generation that admit_disk would refuse.
@@ -30,8 +31,9 @@ Status check_disk_presence(const Disk& disk, const std::string& machine, const c
 std::string describe_unavailable_disk(const Disk& disk, const Error& error);
 
 // The operator's statement that the directory now at `disk.directory` is the disk, whatever data it
-// lacks. Creates the directory, deletes no data, and needs no catalog. Fails if the directory is another owner's.
+// lacks. Creates the directory, deletes no data, and works while `catalog` is down. Fails on another owner's directory.
+// The directory gets the current generation, so a later move supersedes it even if it has not been admitted since.
 // `local_disks` are all disks of this machine.
-Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks);
+Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks, catalog::Catalog& catalog);
 
 }  // namespace fta::disk

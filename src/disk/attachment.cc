@@ -23,9 +23,10 @@ struct EnteredDisk {
   int64_t generation = 0;
 };
 
-Result<EnteredDisk> enter_disk(const Disk& disk, const std::string& machine, catalog::Catalog& catalog) {
-  const auto [disk_id, generation] =
-      FTA_TRY(catalog::retry_while_unavailable([&] { return admit_disk(disk, machine, catalog); }));
+Result<EnteredDisk> enter_disk(const Disk& disk, const std::string& machine, const NodeConfig& node,
+                               catalog::Catalog& catalog) {
+  const auto [disk_id, generation] = FTA_TRY(
+      catalog::retry_while_unavailable([&] { return admit_disk(disk, machine, node.data_directory, catalog); }));
   if (::chdir(disk.directory.c_str()) != 0) return make_system_error("enter", disk.directory.native());
   Disk entered = disk;
   entered.directory = ".";
@@ -44,8 +45,8 @@ Status raise_alarm(const Disk& disk, const std::string& alarm, catalog::Catalog&
   return file.truncate(std::ssize(alarm));
 }
 
-EnteredDisk wait_for_disk(const Disk& disk, const ClusterConfig& config, const NodeConfig& node,
-                          const fs::path& cluster_directory) {
+Result<EnteredDisk> wait_for_disk(const Disk& disk, const ClusterConfig& config, const NodeConfig& node,
+                                  const fs::path& cluster_directory) {
   const fs::path alarm_path = get_alarm_path(cluster_directory, node.name);
   const std::string machine = describe_machine(node, cluster_directory);
   catalog::Catalog catalog(
@@ -53,7 +54,9 @@ EnteredDisk wait_for_disk(const Disk& disk, const ClusterConfig& config, const N
       {.node_name = node.name, .on_halt = catalog::exit_with_alarm, .waits_for_backup = node.role != Role::backup});
   for (std::string logged_alarm;; sleep_for(kAdmissionIntervalS)) {
     Result<File> alarm_file = File::open(alarm_path, O_WRONLY | O_CREAT);  // Before the check: see get_alarm_path.
-    Result<EnteredDisk> entered = enter_disk(disk, machine, catalog);
+    Result<EnteredDisk> entered = enter_disk(disk, machine, node, catalog);
+    // Waiting would take the disk over at the other process's next restart.
+    if (!entered && entered.error().code == ErrorCode::already_exists) return entered;
     Status status;
     if (entered) {
       status = remove_file(alarm_path);
@@ -64,7 +67,7 @@ EnteredDisk wait_for_disk(const Disk& disk, const ClusterConfig& config, const N
       status = raise_alarm(disk, alarm, catalog, std::move(alarm_file));
     }
     if (!status) spdlog::warn("cannot update the disk's alarm: {}", status.error().message);
-    if (entered) return std::move(*entered);
+    if (entered) return entered;
   }
 }
 
@@ -100,7 +103,7 @@ Result<std::jthread> attach_disk(const fs::path& config_path, ClusterConfig& con
                                         node.name};
   arguments.insert(arguments.begin() + 1, subcommand.begin(), subcommand.end());
 
-  const auto entered = std::make_shared<EnteredDisk>(wait_for_disk(*disk, config, node, cluster_directory));
+  const auto entered = std::make_shared<EnteredDisk>(FTA_TRY(wait_for_disk(*disk, config, node, cluster_directory)));
   node.disk_generation = entered->generation;
   // The wait can outlast every member of `config`.
   if (const auto current = load_cluster_config(absolute_config_path);

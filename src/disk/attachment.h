@@ -12,7 +12,7 @@ namespace fta::disk {
 //
 // The disk becomes the working directory, and its path in `config` becomes ".", so that all I/O reaches that disk even
 // after an unmount. The returned thread then executes this program again, with `subcommand`, --config and --node.
-// Does nothing for a node without a disk.
+// Does nothing for a node without a disk. Fails if another process uses node.data_directory.
 Result<std::jthread> attach_disk(const std::filesystem::path& config_path, ClusterConfig& config, NodeConfig& node,
                                  const std::vector<std::string>& subcommand = {});
 

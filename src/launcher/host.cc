@@ -52,12 +52,22 @@ std::string find_disk_fault(const NodeStatus& node, bool should_sync) {
                      std::generic_category().message(error_number));
 }
 
-// Returns "" unless the node.json of a stopped `node` exists, but the node cannot read it.
-std::string find_state_file_fault(const NodeStatus& node) {
+// Returns "" unless the node.json of a stopped `node` exists, but the node cannot use it.
+std::string find_state_file_fault(const NodeStatus& node, const std::vector<NodeStatus>& local_nodes,
+                                  const std::string& cluster_id) {
   if (node.pid != 0) return "";
   std::error_code ignored;
   if (!std::filesystem::exists(std::filesystem::path(node.data_directory) / "node.json", ignored)) return "";
-  const Result<catalog::NodeState> state = catalog::read_node_state(node.data_directory);
+  Result<catalog::NodeState> state = catalog::read_node_state(node.data_directory);
+  const auto is_in_cluster = [&](const NodeStatus& other) {
+    return catalog::read_node_state(other.data_directory).value_or(catalog::NodeState()).cluster_id == cluster_id;
+  };
+  // Wrong secrets must fail the start. With them, only a scheduler reads the file: the others wait for their disks.
+  if (state && (state->cluster_id != cluster_id || state->node_name != node.name) &&
+      (node.role != Role::scheduler || std::ranges::any_of(local_nodes, is_in_cluster))) {
+    state = make_error(ErrorCode::corrupt, "it names node {} of cluster {}", format_json(state->node_name),
+                       format_json(state->cluster_id));
+  }
   if (state) return "";
   return fmt::format("{} its node.json is unreadable: {}. If it is damaged, delete it; see docs/backup.md",
                      kDiskFaultPrefix, state.error().message);
@@ -175,7 +185,7 @@ bool Host::is_blocked_by_disk(const NodeStatus& node) const {
 
 bool Host::record_start_fault(const NodeStatus& node) const {
   std::string fault = find_disk_fault(node, /*should_sync=*/true);
-  if (fault.empty()) fault = find_state_file_fault(node);
+  if (fault.empty()) fault = find_state_file_fault(node, status_.nodes, config_.cluster_id);
   return !fault.empty() && replace_file(disk::get_alarm_path(directory_, node.name), fault);
 }
 

@@ -19,7 +19,8 @@ Status replace_disk(const std::filesystem::path& directory, const std::string& n
                       matches[0].get_qualified_name(), matches[1].get_qualified_name());
   }
   if (!matches.empty()) {
-    FTA_TRY(disk::accept_replacement(matches.front(), disks));
+    catalog::Catalog catalog(host.get_config(), {.waits_for_backup = false});
+    FTA_TRY(disk::accept_replacement(matches.front(), disks, catalog));
     fmt::print("{} is now the disk of {}. Data that it lacks counts as lost, and is rewritten from other copies.\n",
                matches.front().directory.native(), name);
   } else if (host.find_node(name)) {

@@ -66,6 +66,6 @@ def test_former_machine_does_not_take_the_disk_back(catalog, request_fields):
 
 
 def test_generation_continues_from_a_directory_that_is_ahead_of_the_catalog(catalog):
-    register_disk(catalog, LIBRARY)
-    assert register_disk(catalog, LIBRARY, directory_generation=3) == {"generation": 3}
-    assert register_disk(catalog, LIBRARY, machine="new", directory_generation=5) == {"generation": 6}
+    future = 2 * register_disk(catalog, LIBRARY)["generation"]
+    assert register_disk(catalog, LIBRARY, directory_generation=future + 3) == {"generation": future + 3}
+    assert register_disk(catalog, LIBRARY, machine="new", directory_generation=future + 5) == {"generation": future + 6}

@@ -8,7 +8,6 @@ import subprocess
 import pytest
 
 import harness
-import known_bugs
 from test_disk_identity import get_disk_alarms, replace_disk, unmount, wait_for_disk_alarms
 
 pytestmark = pytest.mark.settings(catalog_members=1)
@@ -110,11 +109,15 @@ def test_read_only_disks_keep_only_their_own_nodes_down(cluster):
     assert sorted(node["name"] for node in nodes if "read-only" in node["detail"]) == names
 
 
-@known_bugs.expect_failure("X176: a damaged key in node.json stops every node of the machine")
-def test_damaged_key_in_the_state_file_keeps_only_its_node_down(cluster):
-    path = cluster.get_data_directory("buffer-2") / "node.json"
+@pytest.mark.parametrize("damages", [
+    {"buffer-2": ("cluster_id", "cluster_ie"), "scheduler-1": ("position", "positiom"), "tape-0": ("lsn", "lsm")},
+    {"buffer-2": ('"cluster_id":"', '"cluster_id":"0'), "scheduler-1": ('"cluster_id":"', '"cluster_id":"0'),
+     "tape-0": ("tape-0", "tapd-0")}], ids=["key", "value"])
+def test_damaged_key_in_the_state_file_keeps_only_its_node_down(cluster, damages):
     cluster.down()
-    path.write_text(path.read_text().replace("cluster_id", "cluster_ie"))
-    result = cluster.run_fta("cluster", "up", check=False)
-    with known_bugs.check_promise():
-        assert result.returncode == 0, result.stderr
+    for name, (original, replacement) in damages.items():
+        path = cluster.get_data_directory(name) / "node.json"
+        path.write_text(path.read_text().replace(original, replacement))
+    cluster.up().write_file("/file", b"content")
+    assert {node["name"]: "node.json is unreadable" in node["detail"]
+            for node in cluster.get_nodes(is_current=True) if not node["pid"]} == dict.fromkeys(damages, True)

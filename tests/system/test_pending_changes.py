@@ -104,13 +104,17 @@ def test_copy_of_a_running_machines_directory_is_not_started(inventory):
     assert all(node["pid"] for node in copy.get_nodes(is_current=True))
 
 
-def test_node_on_a_former_directory_does_not_fence_the_running_one(make_cluster):
-    """The former directory has no record of the move, so only the node's port shows that it runs."""
+@pytest.mark.parametrize("name, entry, error", [
+    ("host3-tape", 'nodes = [{role = "tape", drives = 1}]\nlibraries = [{tapes = 10}]', "Address already in use"),
+    ("host3-backup", 'nodes = [{role = "backup", data_directory = "../backup"}]', "is using the data directory")],
+    ids=["tape", "backup"])
+def test_node_on_a_former_directory_does_not_fence_the_running_one(make_cluster, name, entry, error):
+    """The former directory has no record of the move, so only the node's port or its lock shows that it runs."""
     def read_incarnation():
-        return inventory.hosts[0].query_catalog("SELECT incarnation FROM nodes WHERE name = 'host3-tape'")
+        return inventory.hosts[0].query_catalog(f"SELECT incarnation FROM nodes WHERE name = '{name}'")
 
-    inventory = Inventory(make_cluster, 196, backup_nodes=0)
-    inventory.entries[3] = 'nodes = [{role = "tape", drives = 1}]\nlibraries = [{tapes = 10}]'
+    inventory = Inventory(make_cluster, 196, backup_nodes=int("backup" in name), backup_is_synchronous="false")
+    inventory.entries[3] = entry
     inventory.start_hosts()
     former, current = inventory.hosts[3:]
     former.down()
@@ -118,9 +122,10 @@ def test_node_on_a_former_directory_does_not_fence_the_running_one(make_cluster)
     current_path = inventory.path.with_name("current.toml")
     current_path.write_text(inventory.path.read_text().replace('directory = "host3"', 'directory = "host4"'))
     inventory.start_host(3, "--wait", path=current_path)
+    wait_until(lambda: "joined cluster" in current.read_log(name).removeprefix(former.read_log(name)))
     incarnation = read_incarnation()
     inventory.start_host(3, check=False)
-    wait_until(lambda: not former.get_node("host3-tape", True)["pid"] or read_incarnation() != incarnation,
+    wait_until(lambda: not former.get_node(name, True)["pid"] or read_incarnation() != incarnation,
                description="the exit or the registration of the second process")
     assert read_incarnation() == incarnation
-    assert "Address already in use" in former.read_log("host3-tape")
+    assert error in former.read_log(name)

@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-import known_bugs
 from harness import wait_until
 from inventory_harness import FULL_HOST, Inventory
 from test_disk_identity import get_disk_alarms, replace_disk
@@ -127,10 +126,45 @@ def test_acceptance_of_an_older_catalog_refuses_a_superseded_directory(make_clus
     current.run_fta("cluster", "clear-halt", "--accept-older-catalog", "--dry-run")
 
 
-@known_bugs.expect_failure("X181: a `replace-disk` from before a move lets the former machine take over")
 def test_replace_disk_from_before_a_move_does_not_admit_the_former_machine(make_cluster):
     inventory = start_inventory(make_cluster, "library")
     replace_disk(inventory.hosts[FORMER], "moved")
     move_disk(inventory, FORMER, CURRENT)
-    with known_bugs.check_promise():
-        check_former_host_is_refused(inventory)
+    check_former_host_is_refused(inventory)
+    inventory.hosts[FORMER].down()
+    result = inventory.hosts[FORMER].run_fta("cluster", "clear-halt", "--accept-older-catalog", "--dry-run",
+                                             check=False)
+    assert result.returncode != 0 and "is superseded by" in result.stderr
+
+
+def replace_disk_without_catalog(inventory, index):
+    inventory.hosts[0].down()
+    replace_disk(inventory.hosts[index], "moved")
+    inventory.start_host(0)
+
+
+@pytest.mark.parametrize("is_catalog_down", [False, True])
+def test_unused_replacement_is_superseded_by_a_later_one(make_cluster, is_catalog_down):
+    inventory = start_inventory(make_cluster, "library")
+    former = inventory.hosts[FORMER]
+    former.down()
+    shutil.rmtree(former.directory / "moved")
+    if is_catalog_down:
+        replace_disk_without_catalog(inventory, FORMER)
+    else:
+        replace_disk(former, "moved")
+    assign_disk(inventory, FORMER, CURRENT)
+    inventory.start_host(CURRENT)
+    replace_disk(inventory.hosts[CURRENT], "moved")
+    inventory.start_host(CURRENT, "--wait")
+    check_former_host_is_refused(inventory)
+
+
+def test_superseded_directory_is_accepted_while_the_catalog_is_down(make_cluster):
+    inventory = start_inventory(make_cluster, "library")
+    move_disk(inventory, FORMER, CURRENT)
+    inventory.hosts[CURRENT].down()
+    replace_disk_without_catalog(inventory, FORMER)
+    assign_disk(inventory, CURRENT, FORMER)
+    inventory.start_host(FORMER, "--wait")
+    assert list_serving_hosts(inventory) == [FORMER]

@@ -45,6 +45,7 @@ END $$;
 
 CREATE FUNCTION register_disk(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
+  milliseconds_per_second CONSTANT int := 1000;
   previous disks;
   is_same_disk boolean;
   new_generation bigint;
@@ -63,7 +64,8 @@ BEGIN
         OR previous.generation <> (request->>'previous_generation')::bigint THEN
     RETURN make_error('precondition_failed', 'another disk has just been registered');
   ELSE
-    new_generation := new_generation + 1;
+    -- The time orders the generation after each earlier `replace-disk` that could not reach the catalog.
+    new_generation := greatest(new_generation + 1, (milliseconds_per_second * get_time())::bigint);
     PERFORM revoke_incarnation(node) FROM lock_disk_nodes(previous) node;
   END IF;
   UPDATE disks SET disk_id = request->>'disk_id', machine = request->>'machine', generation = new_generation,
