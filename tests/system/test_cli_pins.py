@@ -58,7 +58,6 @@ def test_stage_fails_for_a_path_whose_pinned_file_was_replaced(cluster, has_othe
     write_files(cluster, "/data", "replaced")
     if has_other_pin:
         token = cluster.create_token("other", "storage.read:/", "storage.stage:/")
-        run_fta("stage", "/data/replaced",
-                env=os.environ | {"FTA_ENDPOINT": cluster.endpoints[0], "BEARER_TOKEN": token})
+        run_as_user(cluster, token, "stage", "/data/replaced")
     result = cluster.run_fta("stage", "--request", request_id, check=False)
     assert result.returncode == 1 and "/data/replaced" in result.stderr and "/data/kept" not in result.stderr
