@@ -136,7 +136,8 @@ struct SyncDrives {
 struct MountedTape {
   TapeInfo tape;
   FileId last_file_id;  // The file whose trailer ends at end_position, or zero.
-  FTA_FIELDS(MountedTape, tape, last_file_id)
+  bool is_last_file_lost = false;  // That segment is damaged, and its file has no other source.
+  FTA_FIELDS(MountedTape, tape, last_file_id, is_last_file_lost)
 };
 
 // Precondition: the caller holds the cartridge's lock (R6). Validates the mount and reads the end of data. A drive

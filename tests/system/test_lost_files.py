@@ -4,7 +4,6 @@ import os
 
 import pytest
 
-import known_bugs
 from harness import wait_until
 from test_tape_recovery import count_tapes_containing, flip_bit, get_copies, write_evicted_files
 
@@ -61,17 +60,23 @@ def test_deleted_file_after_a_lost_file_is_erased(cluster, is_repack_requested):
     assert cluster.recall([lost_path, live_path]) == {path: contents[path] for path in (lost_path, live_path)}
 
 
-@known_bugs.expect_failure("X82: a lost file with an unreadable trailer keeps the deleted files after it")
 @pytest.mark.settings(tape_copies=1, libraries=1, tape_servers=1, drives=1, reclaim_deadline_s=10)
-def test_deleted_file_after_a_lost_file_without_its_trailer_is_erased(cluster):
+@pytest.mark.parametrize("is_found_by_recall", [True, False], ids=["found_by_recall", "found_by_erase"])
+def test_deleted_file_after_a_lost_file_without_its_trailer_is_erased(cluster, is_found_by_recall):
     contents = write_evicted_files(cluster, file_count=2)
     lost_path, deleted_path = sorted(contents, key=lambda path: get_copies(cluster, path))
     copy = get_copies(cluster, lost_path)[0]
     assert get_copies(cluster, deleted_path)[0].tape == copy.tape
-    for offset in (copy.length // 2, copy.length - 1):
-        flip_bit(cluster, copy.tape, copy.position + offset)
-    cluster.stage([lost_path])
-    cluster.wait_for_locality([lost_path], ["LOST"])
+    positions = [copy.position + offset for offset in (copy.length // 2, copy.length - 1)]
+    for position in positions:
+        flip_bit(cluster, copy.tape, position)
+    if is_found_by_recall:
+        cluster.stage([lost_path])
+        cluster.wait_for_locality([lost_path], ["LOST"])
     cluster.run_fta("rm", deleted_path)
-    with known_bugs.check_promise():
-        wait_until(lambda: count_tapes_containing(cluster, contents[deleted_path]) == 0, 20, "the erase")
+    wait_until(lambda: count_tapes_containing(cluster, contents[deleted_path]) == 0, description="the erase")
+    wait_until(lambda: cluster.run_fta_json("status", check=False)["reclaim"]["oldest_delete_age_s"] is None)
+    assert [file["path"] for file in cluster.run_fta_json("lost")] == [lost_path]
+    for position in positions:
+        flip_bit(cluster, copy.tape, position)
+    assert cluster.recall([lost_path]) == {lost_path: contents[lost_path]}

@@ -127,7 +127,8 @@ BEGIN
   DELETE FROM erase_permits WHERE tape_id = mount.tape_id AND mount_id <> mount.mount_id;
   IF request @> '{"will_erase": true}' AND NOT tape.is_disputed THEN PERFORM grant_erase_permit(mount); END IF;
   UPDATE mounts SET has_begun = true WHERE has_key(mount_id, mount.mount_id);
-  RETURN jsonb_build_object('tape', tape, 'last_file_id', tape.last_file_id);
+  RETURN jsonb_build_object('tape', tape, 'last_file_id', tape.last_file_id,
+                            'is_last_file_lost', is_last_file_lost(tape.tape_id, tape.end_position));
 END $$;
 
 -- Revokes the mounts and returns their claims to the queue. What they wrote after the recorded end is to be erased.
