@@ -10,9 +10,13 @@
 **Fix.** A node reads its file system's free space twice a second, on a thread of its own because that call can hang. It
 reports at most that plus its evictable bytes, less its unwritten reservations. The figure thus falls before the first
 refusal, and rises as soon as the file system gains space. The placement of uploads follows the figure. A node's own
-admission is unchanged, and so is the space reported for recalls and repacks. Nodes that share a file system each count its free space.
+admission is unchanged. Nodes that share a file system each count its free space.
 
 **Cost.** Two `statvfs` calls a second on each buffer node.
 
 **Test.** `test_available_space_follows_file_systems_below_the_capacity` in `tests/system/test_available_space.py`, and
-`ReportsNoMoreIngestSpaceThanTheFileSystemCanProvide` in `replica_table_test.cc`.
+`ReportsNoMoreSpaceThanTheFileSystemCanProvide` in `replica_table_test.cc`.
+
+**Recalls and repacks.** A review by a model noted that their reported space still ignored the file system. The leader then
+mounted tapes for files that could not be stored, and a repack could not fall back to a stream (X81). The same limit now applies to
+every class. The test is `test_recalls_wait_and_repacks_stream_while_the_file_systems_lack_space`.

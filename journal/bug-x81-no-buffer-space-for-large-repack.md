@@ -30,13 +30,18 @@ announcement has to arrive first, and keeps it across a change of leader. Tests:
 `test_buffer_that_fills_without_a_leader_leaves_space_to_repack` and
 `test_restarted_nodes_get_the_headroom_while_there_is_nothing_to_reclaim`.
 
-**Still open.** A repack waits for the buffer to drain if no node has space for its file despite the headroom:
+**No headroom covers every case.** No node has space for the file if each holds one large unarchived file, if pins and
+unarchived files together fill it, or if the buffer was full before a node kept a headroom above 33%. Prevention would have to
+refuse uploads in an idle cluster, or take the ingest floor or the recall share away for as long as one large file exists.
 
-- Every node holds one unarchived file that is larger than its capacity less the repacked file. Both files do not fit on the
-  disk and the unarchived one must stay (P4), so the only prevention is to refuse that upload for as long as the other file
-  exists, also in an idle cluster. `test_large_unarchived_file_leaves_space_to_repack` is the expected failure.
-- Pins and unarchived files together fill every node. A pin is never revoked and ingest keeps its floor, so this lasts until
-  the pins end. `test_pins_and_unarchived_files_leave_space_to_repack` is the expected failure. Not tried: a recall share that
-  shrinks by the headroom, which would not help with the pins that were granted before the large file was written.
-- For a file above 33%: the selected node was already full when it began to keep the headroom, and the others have
-  filled too. `test_buffer_that_fills_without_any_drive_leaves_space_to_repack_files_of_half_a_node` is the expected failure.
+Such a repack now needs no buffer space. Once it is late and its files would fit nowhere even after the pending rewrites, the
+leader gives its tape a streaming mount. That mount queues the rewrite of one segment at a time, and the write mount that claims the job
+reads the records from the other drive's server. Both ends check each block, and the old copy stays until the new one is recorded,
+as in any repack. Cost: two drives that wait for each other, a flush for each file, and one read for each copy.
+The tests are `tests/system/test_segment_streams.py`, `src/scheduler/stream_demands_test.cc`, and the `two_drives` cases in
+`tests/system/test_reclaim_progress.py`.
+
+**Still open.** The same three cases in a pool with one usable drive, which are the `one_drive` expected failures. That drive
+cannot read and write at once, no node may exceed its capacity, and neither an unarchived nor a pinned file may be evicted.
+A repack also waits for buffer space if the file must be read from another tape, because its own copy is damaged. A stream from
+that tape was not tried.

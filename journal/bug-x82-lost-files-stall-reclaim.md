@@ -9,7 +9,7 @@ repacked.
 
 **Fix.** The sweep records each tape's `lost_bytes`. They reserve no space, a repack with nothing else holds no slot, and
 the alarm names `fta lost`. The tape is also truncated after its last lost file, which erases the deleted files behind it
-(`lost_prefixes.sql`). That does not apply if the lost file's trailer is unreadable, which the drive checks before it writes.
+(`lost_prefixes.sql`).
 
 **Still open.** Deleted files before a lost one. A write discards all that follows it, so the lost file must move first.
 A segment that fails with I/O errors cannot be copied, yet can be intact at the next read (X32): no fix keeps both P1 and
@@ -29,3 +29,10 @@ waits. The tests are `TapeWithLostFilesIsErasedBeforeItsNextRepack` and `tests/c
 truncation, and so had a file that was found lost only after it. A repack with only lost files left now always yields to a
 pending tail, and a requested one restarts after the erase. The tests are `RequestedRepackOfOnlyLostFilesWaitsForTheErase`,
 two in `tests/catalog/test_lost_prefixes.py`, and the second case of the system test.
+
+**An unreadable trailer.** The drive checks the last trailer before it writes, so it refused to erase the tail after a lost file
+whose trailer was damaged too, and reported the tape as lost. The check guards against an old disk's cartridge. It is now skipped
+if the last segment is a damaged copy of a lost file and the cartridge memory covers the end of data. If the erase mount is the
+first to find the damage, the reported loss ends once the file's read has failed too (`clear_trailer_losses`). The segment is never
+overwritten. Cost: one index lookup for each mount. The test is
+`test_deleted_file_after_a_lost_file_without_its_trailer_is_erased`, which restores the bytes and recalls the file.

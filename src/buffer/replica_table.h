@@ -75,7 +75,7 @@ class ReplicaTable {
   // The file system is full, and has not stored up to `unwritten_bytes` of the allocated bytes. For a while, eviction
   // treats what it did store as the capacity. Admission does not, because the file system may gain space.
   void record_full_disk(int64_t unwritten_bytes);
-  // Limits ingest_available_bytes in the report to `free_bytes` plus what eviction can free. Empty for no limit.
+  // Limits the space that the report offers to `free_bytes` plus what eviction can free. Empty for no limit.
   void set_file_system_free_bytes(std::optional<int64_t> free_bytes);
 
   // Keeps a complete replica on the disk until release_reference. Waits for the outcome of its eviction, if one is in

@@ -29,12 +29,17 @@ class ReplicaTableTest : public testing::Test {
   ReplicaTable table{SpaceLedger(1000, {600, 70, 30})};
 };
 
-TEST_F(ReplicaTableTest, ReportsNoMoreIngestSpaceThanTheFileSystemCanProvide) {
+TEST_F(ReplicaTableTest, ReportsNoMoreSpaceThanTheFileSystemCanProvide) {
   table.insert(make_key(1), 100, ReplicaState::ingest);
   table.insert(make_key(2), 20, ReplicaState::cached);
   const int64_t ledger_bytes = table.get_report().ingest_available_bytes;
   table.set_file_system_free_bytes(50);
-  EXPECT_EQ(table.get_report().ingest_available_bytes, 70);
+  const catalog::BufferReport report = table.get_report();
+  EXPECT_EQ(report.ingest_available_bytes, 70);
+  EXPECT_THAT(
+      (std::array{report.recall_available_bytes, report.repack_available_bytes, report.max_recall_file_bytes,
+                  report.max_repack_file_bytes, report.max_oversize_recall_bytes, report.max_oversize_repack_bytes}),
+      testing::Each(70));
   ASSERT_TRUE(table.reserve_replica(make_key(3), SpaceClass::ingest, 60));
   EXPECT_EQ(table.get_report().ingest_available_bytes, 10);
   ASSERT_TRUE(table.extend_reservation(ReplicaId{3}, 90));

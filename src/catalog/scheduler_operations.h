@@ -106,7 +106,9 @@ struct MountDecision {
   DriveId drive_id;
   TapeId tape_id;
   MountKind kind = MountKind::read;
-  bool is_repack = false;  // A write mount claims only from repack_archive if set, and otherwise only from archive.
+  // A write mount claims only from repack_archive if set, and otherwise only from archive. A read mount streams if set;
+  // see OfferSegment.
+  bool is_repack = false;
   // The preconditions of a write or erase mount: the tape still has this generation, and if deleted files follow its
   // end of data, its last purge is at least grace_period_s of service time ago.
   int64_t generation = 0;

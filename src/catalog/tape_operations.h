@@ -120,7 +120,9 @@ struct MountOrder {
   int64_t capacity_bytes = 0;
   bool should_stop = false;               // Finish the current file, record what is written, and end the mount.
   std::vector<DriveId> failed_drive_ids;  // See TapeInfo.
-  FTA_FIELDS(MountOrder, mount_id, drive_id, kind, tape_id, tape_name, capacity_bytes, should_stop, failed_drive_ids)
+  bool is_streaming = false;              // A read mount that sends its segments to write mounts; see OfferSegment.
+  FTA_FIELDS(MountOrder, mount_id, drive_id, kind, tape_id, tape_name, capacity_bytes, should_stop, failed_drive_ids,
+             is_streaming)
 };
 
 // Stores the changed statuses and returns the mounts of this server's drives. A running mount that is absent from the
@@ -135,7 +137,7 @@ struct SyncDrives {
 
 struct MountedTape {
   TapeInfo tape;
-  FileId last_file_id;  // The file whose trailer ends at end_position, or zero.
+  FileId last_file_id;             // The file whose trailer ends at end_position, or zero.
   bool is_last_file_lost = false;  // That segment is damaged, and its file has no other source.
   FTA_FIELDS(MountedTape, tape, last_file_id, is_last_file_lost)
 };
@@ -198,6 +200,14 @@ struct ReportScanError {
   FTA_FIELDS(ReportScanError, tape_id, error, incarnation)
 };
 
+// A streaming mount and its tape server.
+struct StreamSource {
+  MountId mount_id;
+  NodeId node_id;
+  std::string url;
+  FTA_FIELDS(StreamSource, mount_id, node_id, url)
+};
+
 struct ArchiveJob {
   FileId file_id;
   int copy_number = 0;
@@ -207,8 +217,10 @@ struct ArchiveJob {
   int attempt_count = 0;
   std::vector<ReplicaLocation> replicas;  // On live, reconciled nodes; can be empty.
   bool is_repack = false;
-  double age_s = 0;  // At the claim.
-  FTA_FIELDS(ArchiveJob, file_id, copy_number, path, size, adler32, attempt_count, replicas, is_repack, age_s)
+  double age_s = 0;                           // At the claim.
+  std::optional<StreamSource> stream_source;  // Only if `replicas` is empty.
+  FTA_FIELDS(ArchiveJob, file_id, copy_number, path, size, adler32, attempt_count, replicas, is_repack, age_s,
+             stream_source)
 };
 
 struct ArchiveClaim {
@@ -306,6 +318,17 @@ struct GetRecallJobs {
   int64_t start_position = 0;
   int limit = 0;
   FTA_FIELDS(GetRecallJobs, mount_id, start_position, limit)
+};
+
+// Queues the rewrite of the file's copy on the tape of a streaming mount, or ends the delay of its job. A claim of that
+// job then names the mount as its source. Returns false if the file has no recall job on the tape, or if that copy
+// needs no rewrite.
+struct OfferSegment {
+  FTA_OPERATION(offer_segment, single, bool)
+  static constexpr Durability kDurability = Durability::deferred;
+  MountId mount_id;
+  FileId file_id;
+  FTA_FIELDS(OfferSegment, mount_id, file_id)
 };
 
 // A dataset with at least two stage requests within ApplyDecisions::popularity_window_s.

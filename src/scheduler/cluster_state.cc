@@ -82,6 +82,8 @@ BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes) {
     total.max_recall_limit_bytes = std::max(total.max_recall_limit_bytes, report.recall_limit_bytes);
     total.max_unheld_recall_bytes =
         std::max(total.max_unheld_recall_bytes, report.recall_limit_bytes - report.recall_bytes);
+    total.max_unheld_repack_bytes =
+        std::max(total.max_unheld_repack_bytes, report.max_repack_file_bytes + report.repack_bytes);
     total.max_recall_file_bytes = std::max(total.max_recall_file_bytes, report.max_recall_file_bytes);
     total.max_repack_file_bytes = std::max(total.max_repack_file_bytes, report.max_repack_file_bytes);
     int64_t& recall_bytes = total.max_oversize_bytes[0][report.recall_limit_bytes];

@@ -93,6 +93,7 @@ struct BufferState : catalog::BufferReport {
   int node_count = 0;
   int64_t max_recall_limit_bytes = 0;
   int64_t max_unheld_recall_bytes = 0;  // The most by which a node's held recall bytes are below its limit.
+  int64_t max_unheld_repack_bytes = 0;  // The most that a node could offer repack after the pending rewrites.
 };
 
 BufferState sum_buffer_reports(const std::vector<catalog::NodeInfo>& nodes);

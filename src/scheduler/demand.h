@@ -26,6 +26,7 @@ struct Demand {
   double remaining_s = std::numeric_limits<double>::infinity();  // Until the mount would end by itself.
   int64_t recall_bytes = 0;                                      // The buffer space that a read needs soon.
   bool is_only_writer = false;  // It is dropped unless a library without a write mount has a drive for it.
+  bool is_streaming = false;    // A read that needs no buffer space; see stream_demands.h.
 };
 
 // Weighted fair share between claimants: users, pools and repack.

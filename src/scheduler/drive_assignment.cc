@@ -125,6 +125,7 @@ class DriveAssigner {
 
   bool can_start_read(const Demand& demand) const {
     const int read_count = read_counts_[demand.is_repack];
+    if (demand.is_streaming) return true;
     if (read_count == 0) return true;  // list_read_demands has seen space for one file.
     if (demand.is_repack && read_count >= max_repack_read_count_ && demand.priority < kGuaranteedPriority) return false;
     return available_bytes_[demand.is_repack] > 0;
@@ -197,8 +198,9 @@ class DriveAssigner {
     const MountKind kind = only_unloads || has_failed(*drive) ? MountKind::unload : demand.kind;
     // list_write_tapes offers a tape in its grace period only if the pool has no other.
     const bool waives_grace_period = kind == MountKind::write && get_grace_left_s(state_, tape) > 0;
+    const bool is_repack = kind == MountKind::write ? demand.is_repack : kind == MountKind::read && demand.is_streaming;
     assignment_.mounts.push_back({(*drive)->drive_id, only_unloads ? (*drive)->loaded_tape_id : tape.tape_id, kind,
-                                  kind == MountKind::write && demand.is_repack, tape.generation,
+                                  is_repack, tape.generation,
                                   waives_grace_period ? 0 : get_grace_period_s(state_, tape)});
     drives.erase(std::next(drive).base());
     record_mount(demand, tape);

@@ -5,6 +5,7 @@
 
 #include "scheduler/baseline_demands.h"
 #include "scheduler/read_demands.h"
+#include "scheduler/stream_demands.h"
 #include "scheduler/verify_selection.h"
 #include "scheduler/write_demands.h"
 
@@ -171,6 +172,7 @@ catalog::ApplyDecisions Policy::decide_mounts(const ClusterState& state) {
   }
   add_maintenance_demands(state, plan_, demands);
   std::vector<MountId> interrupted_mount_ids = put_erases_before_reads(state, plan_, demands);
+  std::ranges::copy(add_stream_demands(state, plan_, demands), std::back_inserter(interrupted_mount_ids));
   plan_.guarantee.promote_demands(state, demands);
   std::ranges::copy(interleave_read_backs(state, demands), std::back_inserter(interrupted_mount_ids));
   // `state` does not yet hold back the space of the repacks that start in this tick.

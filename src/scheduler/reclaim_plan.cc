@@ -151,8 +151,9 @@ ReclaimPlan plan_reclaim(const ClusterState& state) {
     const double drive_multiple = tape.dead_bytes > 0 ? get_drive_multiple(state, task) : 0;
     if (drive_multiple > 0) starter.try_start(tape, drive_multiple);
     if (needs_erase(tape)) plan.erase_tape_ids.push_back(tape.tape_id);
-    if (needs_erase(tape) && (is_late || task.own_urgency >= kOwnStartUrgency))
-      plan.urgent_erase_tape_ids.push_back(tape.tape_id);
+    const bool is_urgent = is_late || task.own_urgency >= kOwnStartUrgency;
+    if (needs_erase(tape) && is_urgent) plan.urgent_erase_tape_ids.push_back(tape.tape_id);
+    if (tape.is_repacking && is_urgent && task.obstacle.empty()) plan.late_repack_tape_ids.push_back(tape.tape_id);
     if (!needs_erase(tape) && !tape.is_repacking) continue;
     // Work that is on schedule yields to users; it overtakes them as it falls behind.
     double priority = std::pow(std::max(task.urgency, is_late ? 1.0 : 0.0), 2) * state.tuning.repack_priority_factor;

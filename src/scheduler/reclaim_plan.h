@@ -19,7 +19,8 @@ struct ReclaimPlan {
   std::unordered_map<TapeId, double> priorities;
   double max_priority = 0;
   ReclaimGuarantee guarantee;
-  std::vector<TapeId> borrowing_tape_ids;  // See ApplyDecisions.
+  std::vector<TapeId> borrowing_tape_ids;    // See ApplyDecisions.
+  std::vector<TapeId> late_repack_tape_ids;  // Those that no longer wait for buffer space, by deadline.
   std::vector<TapeId> erase_tape_ids;
   std::vector<TapeId> urgent_erase_tape_ids;  // Those that no longer wait for the tape's recalls.
   std::vector<TapeId> verify_tape_ids;

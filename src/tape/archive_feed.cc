@@ -25,6 +25,19 @@ std::vector<NodeId> list_local_nodes(const node::NodeContext& context) {
   return node_ids;
 }
 
+Result<ByteSource> open_payload(const Mount& mount, const catalog::ArchiveJob& job, const std::stop_token& stop) {
+  if (job.stream_source) return open_segment_stream(mount.context, job, stop);
+  // The drive would wait for the timeout of each replica.
+  BufferMonitor& monitor = mount.buffer_monitor;
+  if (monitor.are_unreachable(job.replicas) || monitor.is_stalled()) {
+    return make_error(ErrorCode::unavailable, "no buffer node with a replica answers");
+  }
+  const std::shared_ptr<buffer::ReplicaReader> reader = FTA_TRY(monitor.run_transfer_step([&] {
+    return mount.replicas.open_bulk_reader({job.file_id, job.size, job.adler32}, job.replicas);
+  }));
+  return make_part_source([&monitor, reader] { return monitor.run_transfer_step([&] { return reader->read(); }); });
+}
+
 }  // namespace
 
 ArchiveFeed::ArchiveFeed(const Mount& mount, int64_t free_bytes) : mount_(mount), free_bytes_(free_bytes) {
@@ -173,17 +186,7 @@ void ArchiveFeed::fetch_files(const std::stop_token& stop) {
 }
 
 Status ArchiveFeed::fetch_file(ClaimedFile& file, const std::stop_token& stop) {
-  const catalog::ArchiveJob& job = file.job;
-  // The drive would wait for the timeout of each replica.
-  BufferMonitor& monitor = mount_.buffer_monitor;
-  if (monitor.are_unreachable(job.replicas) || monitor.is_stalled()) {
-    return make_error(ErrorCode::unavailable, "no buffer node with a replica answers");
-  }
-  const auto reader = FTA_TRY(monitor.run_transfer_step([&] {
-    return mount_.replicas.open_bulk_reader({job.file_id, job.size, job.adler32}, job.replicas);
-  }));
-  const ByteSource payload =
-      make_part_source([&] { return monitor.run_transfer_step([&] { return reader->read(); }); });
+  const ByteSource payload = FTA_TRY(open_payload(mount_, file.job, stop));
   int64_t offset = file.stream_offset;
   for (SegmentEncoder encoder(file.header); !encoder.is_finished();) {
     {

@@ -104,16 +104,18 @@ Status run_mount(Mount& mount) {
   mount.outcome.is_check_failure = !admission;
   FTA_TRY(admission);
   if (will_write) return run_write_session(mount);
+  if (mount.order.is_streaming) return run_stream_session(mount);
   return kind == MountKind::read ? run_read_session(mount) : run_verify_session(mount);
 }
 
 }  // namespace
 
 DriveWorker::DriveWorker(node::NodeContext& context, buffer::ReplicaClient& replicas, BufferMonitor& buffer_monitor,
-                         const SessionLimits& limits, std::unique_ptr<Drive> drive)
+                         SegmentOffers& offers, const SessionLimits& limits, std::unique_ptr<Drive> drive)
     : context_(context),
       replicas_(replicas),
       buffer_monitor_(buffer_monitor),
+      offers_(offers),
       limits_(limits),
       drive_(std::move(drive)),
       thread_([this](const std::stop_token& shutdown) { run_assignments(shutdown); }) {}
@@ -179,6 +181,7 @@ void DriveWorker::execute_assignment(const Assignment& assignment, const std::st
   Mount mount{context_,
               replicas_,
               buffer_monitor_,
+              offers_,
               limits_,
               *drive_,
               order,

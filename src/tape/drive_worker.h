@@ -13,7 +13,7 @@ namespace fta::tape {
 class DriveWorker {
  public:
   DriveWorker(node::NodeContext& context, buffer::ReplicaClient& replicas, BufferMonitor& buffer_monitor,
-              const SessionLimits& limits, std::unique_ptr<Drive> drive);
+              SegmentOffers& offers, const SessionLimits& limits, std::unique_ptr<Drive> drive);
   ~DriveWorker();
 
   // Applies this drive's part of a SyncDrives answer; `order` is null if the drive has no mount.
@@ -44,6 +44,7 @@ class DriveWorker {
   node::NodeContext& context_;
   buffer::ReplicaClient& replicas_;
   BufferMonitor& buffer_monitor_;
+  SegmentOffers& offers_;
   const SessionLimits limits_;
   const std::unique_ptr<Drive> drive_;
   DriveHealth health_;

@@ -9,6 +9,7 @@
 #include "tape/buffer_monitor.h"
 #include "tape/chunk_queue.h"
 #include "tape/drive.h"
+#include "tape/segment_stream.h"
 #include "tape/session_limits.h"
 
 namespace fta::tape {
@@ -17,6 +18,7 @@ struct Mount {
   node::NodeContext& context;
   buffer::ReplicaClient& replicas;
   BufferMonitor& buffer_monitor;
+  SegmentOffers& offers;
   const SessionLimits& limits;
   Drive& drive;
   const catalog::MountOrder order;

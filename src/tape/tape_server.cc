@@ -54,8 +54,9 @@ class RunningTapeServer final : public TapeServer {
       const std::string name = get_drive_name(context.node, index);
       auto device = std::make_unique<SimulatedDrive>(name, library.directory, settings, shutdown_.get_token());
       auto drive = std::make_unique<Drive>(drive_ids[index], name, std::move(device), [this] { request_sync(); });
-      workers_.try_emplace(drive_ids[index], context, replicas_, buffer_monitor_, limits, std::move(drive));
+      workers_.try_emplace(drive_ids[index], context, replicas_, buffer_monitor_, *offers_, limits, std::move(drive));
     }
+    add_segment_stream_route(context, offers_);
     context.membership.set_reporter([this](catalog::NodeReport& report) { fill_report(report); });
     request_sync();
     sync_thread_ = run_periodically(kMinSyncIntervalS, [this](const std::stop_token& stop) { follow_drives(stop); });
@@ -177,6 +178,7 @@ class RunningTapeServer final : public TapeServer {
                                           .Add({});
   buffer::ReplicaClient replicas_;
   BufferMonitor buffer_monitor_{replicas_.get_router()};
+  const std::shared_ptr<SegmentOffers> offers_ = std::make_shared<SegmentOffers>();
   std::stop_source shutdown_;
   catalog::WakeUps::Listener listener_{context_.membership.get_wake_ups(), catalog::WakeUp::mounts};
   // Of the last successful sync.

@@ -27,7 +27,7 @@ HARMLESS_OPERATIONS = {
         acquire_leadership apply_decisions expire_records get_scheduler_view reroute_recalls begin_term begin_mount
         claim_archive_jobs defer_archive_job end_mount get_prefetch_offer get_recall_jobs record_segments
         report_read_failure report_tape_loss report_tape_tail report_foreign_cartridge import_tapes register_disk
-        finish_erase""",
+        finish_erase offer_segment""",
     "has a version, and changes nothing unless that is higher than the recorded one": "record_backup_inventory",
     "names ids that are never reused, and checks their state again": """
         abort_upload register_uploads replace_upload_replica evict_replicas poll_replica_notices publish_replica

@@ -1,4 +1,4 @@
-"""The space that the status offers to uploads is space that they can get."""
+"""The space that the status offers is space that uploads, recalls and repacks can get."""
 
 import os
 import shutil
@@ -7,6 +7,8 @@ import subprocess
 import pytest
 
 from harness import check_problem, wait_until
+from test_pin_placement import get_gauges
+from test_reclaim_deadline import check_reclaim, write_archived_files
 
 FILE_SYSTEM_BYTES = 20 << 20
 FILE_BYTES = 2_000_000
@@ -70,3 +72,20 @@ def test_available_space_follows_file_systems_below_the_capacity(cluster, small_
         (directory / "other-data").unlink()
     wait_for_bytes_per_node(FILE_SYSTEM_BYTES // 2, FILE_SYSTEM_BYTES // 2 + FILE_BYTES)
     cluster.write_file("/accepted", os.urandom(FILE_BYTES))
+
+
+@pytest.mark.settings(catalog_members=1, buffer_nodes=2, buffer_capacity_bytes="1GB", reclaim_deadline_s=10)
+def test_recalls_wait_and_repacks_stream_while_the_file_systems_lack_space(cluster, small_directories):
+    contents = write_archived_files(cluster, "/data", [FILE_BYTES] * 2)
+    wait_until(lambda: get_gauges(cluster, "used_bytes") == [0, 0])
+    for directory in small_directories:
+        (directory / "other-data").write_bytes(bytes(shutil.disk_usage(directory).free - FILE_BYTES // 2))
+    for name in ("recall_available", "repack_available", "max_recall_file", "max_repack_file", "max_oversize_recall"):
+        wait_until(lambda name=name: max(get_gauges(cluster, f"{name}_bytes")) < FILE_BYTES, description=name)
+    request_id = cluster.stage(["/data/1"])
+    check_reclaim(cluster, contents, ["/data/0"], 40)
+
+    for directory in small_directories:
+        (directory / "other-data").unlink()
+    cluster.wait_until_staged(request_id)
+    assert cluster.read_file("/data/1") == contents["/data/1"]

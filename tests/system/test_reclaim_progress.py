@@ -14,6 +14,11 @@ from test_tape_recovery import flip_bit, get_copies, get_tape_column, set_librar
 ONE_POOL = {"tape_copies": 1, "libraries": 1, "tape_servers": 1, "drives": 1, "catalog_members": 1}
 SMALL_NODES = {"buffer_capacity_bytes": "1MB", "reclaim_deadline_s": 10, "catalog_members": 1}
 TIMEOUT_S = 40
+# Of each of the two pools. With two, a repack that has no buffer space sends its files from drive to drive.
+DRIVE_COUNTS = pytest.mark.parametrize("deadline_s", [
+    pytest.param(TIMEOUT_S, id="two_drives", marks=pytest.mark.settings(drives=4)),
+    pytest.param(10, id="one_drive", marks=[pytest.mark.settings(drives=2), known_bugs.expect_failure(
+        "X81: with one drive, a file is not repacked while no buffer node can hold it")])])
 
 
 def list_used_tapes(cluster):
@@ -25,6 +30,15 @@ def write_single_copy_files(cluster, size):
     cluster.write_file("/data/empty", b"")
     cluster.run_fta("class", "set", "/data", "single")
     return write_archived_files(cluster, "/data", [size] * 2)
+
+
+def check_rewritten_files(cluster, contents):
+    """Requires that the rewrites made no replica. Then drains the buffer, and recalls `contents`."""
+    assert {cluster.get_locality(path) for path in contents} == {"TAPE"}
+    cluster.run_fta("drive", "up", "--all")
+    for path, content in contents.items():
+        assert cluster.recall([path]) == {path: content}
+    cluster.check_audit()
 
 
 def check_repacks_finish(cluster, names, contents):
@@ -141,10 +155,12 @@ def test_full_buffer_leaves_space_to_repack_files_of_half_a_node(cluster):
 
 
 def pin_recall_share(cluster):
-    """Pins 650 kB of the 740 kB that two nodes of 1 MB have for recalls."""
+    """Pins 650 kB of the 740 kB that two nodes of 1 MB have for recalls. Returns the request's id and paths."""
     paths = list(write_archived_files(cluster, "/pinned", [50_000] * 13))
-    cluster.wait_until_staged(cluster.stage(paths))
+    request_id = cluster.stage(paths)
+    cluster.wait_until_staged(request_id)
     wait_until(lambda: sum(gauges := get_gauges(cluster, "recall_bytes")) == 650_000 and max(gauges) <= 370_000)
+    return request_id, paths
 
 
 @pytest.mark.settings(**SMALL_NODES, buffer_nodes=2, drives=2)
@@ -164,38 +180,42 @@ def test_recall_that_lacks_space_does_not_delay_the_rewrite_of_its_file(cluster)
     assert [copy.is_healthy for copy in get_copies(cluster, "/damaged/0")] == [True, True]
 
 
-@known_bugs.expect_failure("X81: a file is not repacked while no node can hold it beside one unarchived file")
-@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2, drives=2)
-def test_large_unarchived_file_leaves_space_to_repack(cluster):
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
+@DRIVE_COUNTS
+def test_large_unarchived_file_leaves_space_to_repack(cluster, deadline_s):
     contents = write_single_copy_files(cluster, 500_000)
     assert len(list_used_tapes(cluster)) == 1
     set_library_up(cluster, 1, False)
     cluster.write_file("/unarchived", bytes(600_000))
     with known_bugs.check_promise():
-        check_reclaim(cluster, contents, ["/data/0"], 10)
+        check_reclaim(cluster, contents, ["/data/0"], deadline_s)
+    check_rewritten_files(cluster, contents)
 
 
-@known_bugs.expect_failure("X81: a file is not repacked while pins and unarchived files fill every node")
-@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2, drives=2)
-def test_pins_and_unarchived_files_leave_space_to_repack(cluster):
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
+@DRIVE_COUNTS
+def test_pins_and_unarchived_files_leave_space_to_repack(cluster, deadline_s):
     contents = write_single_copy_files(cluster, 200_000)
     assert len(list_used_tapes(cluster)) == 1
-    pin_recall_share(cluster)
+    request_id, pinned_paths = pin_recall_share(cluster)
     assert len(cluster.fill_buffer(bytes(50_000))) >= 11  # With at least 280 kB of pins, no node has 200 kB left.
     set_library_up(cluster, 0, True)
     with known_bugs.check_promise():
-        check_reclaim(cluster, contents, ["/data/0"], 10)
+        check_reclaim(cluster, contents, ["/data/0"], deadline_s)
+    cluster.release(request_id, pinned_paths)
+    check_rewritten_files(cluster, contents)
 
 
-@known_bugs.expect_failure("X81: a file above 33% of a node is not repacked if the buffer filled before its headroom")
-@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2, drives=2)
-def test_buffer_that_fills_without_any_drive_leaves_space_to_repack_files_of_half_a_node(cluster):
+@pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
+@DRIVE_COUNTS
+def test_buffer_that_fills_without_any_drive_leaves_space_to_repack_files_of_half_a_node(cluster, deadline_s):
     contents = write_single_copy_files(cluster, 500_000)
     assert len(list_used_tapes(cluster)) == 1
     cluster.fill_buffer(bytes(50_000))
     set_library_up(cluster, 0, True)
     with known_bugs.check_promise():
-        check_reclaim(cluster, contents, ["/data/0"], 10)
+        check_reclaim(cluster, contents, ["/data/0"], deadline_s)
+    check_rewritten_files(cluster, contents)
 
 
 @known_bugs.expect_failure("X12: a pool with no space for any repack waits for `fta tape add`")

@@ -33,6 +33,7 @@ scheduler::BufferState ModelBuffer::get_state() const {
   state.ingest_available_bytes = get_available_bytes(SpaceClass::ingest);
   state.max_recall_file_bytes = state.recall_available_bytes = get_available_bytes(SpaceClass::recall);
   state.max_repack_file_bytes = state.repack_available_bytes = get_available_bytes(SpaceClass::repack);
+  state.max_unheld_repack_bytes = capacity_bytes_;  // The model has no streaming mounts.
   state.recall_limit_bytes = (1 - floor_fractions_[0] - floor_fractions_[2]) * capacity_bytes_;
   return state;
 }

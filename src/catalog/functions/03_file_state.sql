@@ -260,7 +260,8 @@ BEGIN
 END $$;
 
 -- A job that replaces a copy is a repack job even if the file lacks another copy: only those get a full pool's reserve.
-CREATE FUNCTION queue_archive_jobs(file_ids bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION queue_archive_jobs(file_ids bigint[], only_copy_number smallint DEFAULT NULL) RETURNS void
+LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO archive_jobs (file_id, copy_number, pool_id, size, dataset_id, created_at_s, is_repack)
   SELECT file_id, copy_number, pool_id, size, dataset_id, get_time(),
@@ -269,6 +270,7 @@ BEGIN
   FROM file_states, unnest(coalesce(copy_pool_ids, pool_ids)) WITH ORDINALITY copies (pool_id, copy_number)
   WHERE file_id = ANY (file_ids) AND copy_number <> ALL (current_copy_numbers)
         AND (NOT is_migrating OR copy_number = ANY (list_missing_copies(file_id)))
+        AND (copy_number <> only_copy_number) IS NOT TRUE
   ON CONFLICT DO NOTHING;
 END $$;
 

@@ -83,7 +83,8 @@ BEGIN
   IF file_ids = '{}' THEN RETURN '[]'; END IF;
   RETURN array_to_json(ARRAY(SELECT described FROM (
     SELECT file_id, copy_number, path, size, adler32, attempt_count, is_repack, abs(get_time() - created_at_s) age_s,
-           replica_locations replicas
+           replica_locations replicas,
+           CASE WHEN replica_locations = '[]' THEN describe_stream_source(file_id, copy_number) END stream_source
     FROM unnest(file_ids, paths) claimed (id, path),
          LATERAL (SELECT * FROM archive_jobs WHERE has_key(file_id, id) AND bypass_index(pool_id) = pool OFFSET 0) job,
          LATERAL (SELECT adler32, replica_locations FROM file_states WHERE has_key(file_id, id) OFFSET 0) file
@@ -244,6 +245,10 @@ BEGIN
                           retry_at_s = get_time() + (request->'retry_delay_s')::float8
   WHERE file_id = id AND copy_number = (request->>'copy_number')::smallint AND bypass_index(mount_id) = mount.mount_id;
   PERFORM reconcile_files(unreadable_ids);  -- Drops the job if the file is lost.
+  -- A stream can find the last copy damaged. A replica or the next offer queues the job again.
+  DELETE FROM archive_jobs
+  WHERE file_id = ANY (unreadable_ids) AND copy_number = (request->>'copy_number')::smallint
+        AND bypass_index(mount_id) IS NULL AND is_repack AND have_all_copies_failed(file_id);
   RETURN '{}';
 END $$;
 

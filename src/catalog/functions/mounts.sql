@@ -96,6 +96,7 @@ BEGIN
     SELECT (SELECT jsonb_build_object(
               'mount_id', mount_id, 'drive_id', drive_id, 'kind', kind, 'tape_id', tape_id, 'tape_name', name,
               'capacity_bytes', capacity_bytes, 'failed_drive_ids', failed_drive_ids,
+              'is_streaming', kind = 'read' AND is_repack,
               'should_stop', should_stop OR is_disabled
               OR (kind = 'write' AND (is_repacking OR intact_length IS NOT NULL))
                              OR (kind = 'write' AND is_retired)

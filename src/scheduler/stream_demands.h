@@ -1,0 +1,13 @@
+// The last resort of a late repack whose files fit in no buffer node: one drive reads them, and sends them to another.
+#pragma once
+
+#include "scheduler/reclaim_plan.h"
+
+namespace fta::scheduler {
+
+// Precondition: `demands` has all other read demands, to which a stream yields its tape. Appends the streaming mounts,
+// at most one for two drives of a pool. Returns the running ones that must stop.
+std::vector<MountId> add_stream_demands(const ClusterState& state, const ReclaimPlan& plan,
+                                        std::vector<Demand>& demands);
+
+}  // namespace fta::scheduler

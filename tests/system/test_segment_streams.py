@@ -1,0 +1,66 @@
+"""A repack whose files fit in no buffer node sends them from drive to drive (P1, P3)."""
+
+import pytest
+
+from harness import wait_until
+from test_reclaim_deadline import write_archived_files
+from test_reclaim_progress import TIMEOUT_S, check_rewritten_files, list_used_tapes, write_single_copy_files
+from test_tape_recovery import count_tapes_containing, flip_bit, get_copies, set_library_up, wait_until_no_mount
+
+pytestmark = pytest.mark.settings(buffer_capacity_bytes="2MB", buffer_nodes=2, reclaim_deadline_s=10, catalog_members=1)
+FILE_BYTES = 1_000_000
+
+
+def fill_buffer_nodes(cluster):
+    """Leaves each node less than FILE_BYTES, until library 1 is up again."""
+    set_library_up(cluster, 1, False)
+    cluster.write_file("/unarchived", bytes(1_200_000))
+
+
+def wait_until_reclaimed(cluster, content):
+    wait_until(lambda: count_tapes_containing(cluster, content) == 0, TIMEOUT_S, "the erase")
+
+
+@pytest.mark.settings(drives=4, tape_servers=2)
+def test_only_the_copies_on_the_repacked_tape_are_streamed(cluster):
+    contents = write_archived_files(cluster, "/data", [FILE_BYTES] * 4)
+    fill_buffer_nodes(cluster)
+    old_copies = {path: get_copies(cluster, path) for path in contents}
+    cluster.run_fta("rm", "/data/0")
+    deleted_content = contents.pop("/data/0")
+    wait_until(lambda: count_tapes_containing(cluster, deleted_content) == 1, TIMEOUT_S, "the erase in library 0")
+    for path in contents:
+        assert get_copies(cluster, path)[1] == old_copies[path][1]
+    check_rewritten_files(cluster, contents)
+
+
+@pytest.mark.settings(tape_servers=4, drives=4)
+@pytest.mark.parametrize("fault_point", ["stream.after_block", "archive.after_block"], ids=["reader", "writer"])
+def test_stream_between_two_servers_is_repeated_after_a_crash(cluster, fault_point):
+    contents = write_single_copy_files(cluster, FILE_BYTES)
+    assert len(list_used_tapes(cluster)) == 1
+    fill_buffer_nodes(cluster)
+    wait_until(lambda: get_copies(cluster, "/unarchived"))
+    with cluster.arm_fault_point(fault_point, "pause", role="tape") as pause:
+        cluster.run_fta("rm", "/data/0")
+        server = pause.wait_until_reached()
+        cluster.kill(server)
+    cluster.start(server)
+    wait_until_reclaimed(cluster, contents.pop("/data/0"))
+    check_rewritten_files(cluster, contents)
+
+
+@pytest.mark.settings(drives=4, tape_servers=2)
+def test_stream_of_a_corrupt_segment_records_no_copy_and_keeps_the_segment(cluster):
+    contents = write_single_copy_files(cluster, FILE_BYTES)
+    (copy,) = get_copies(cluster, "/data/1")
+    flip_bit(cluster, copy.tape, copy.position + copy.length - 100)
+    fill_buffer_nodes(cluster)
+    cluster.run_fta("rm", "/data/0")
+    cluster.wait_for_locality(["/data/1"], ["LOST"], TIMEOUT_S)
+    wait_until(lambda: not cluster.query_catalog("SELECT 1 FROM archive_jobs JOIN lost_files USING (file_id)"))
+    wait_until_no_mount(cluster)
+    assert [(found.tape, found.position) for found in get_copies(cluster, "/data/1")] == [(copy.tape, copy.position)]
+    flip_bit(cluster, copy.tape, copy.position + copy.length - 100)
+    cluster.run_fta("drive", "up", "--all")
+    assert cluster.recall(["/data/1"]) == {"/data/1": contents["/data/1"]}
