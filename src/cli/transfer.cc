@@ -30,7 +30,8 @@ Status TransferBatch::run_transfer(const std::string& path, int64_t size, const 
   const int slot_count = size >= kLargeFileBytes ? 1 : 0;
   {
     std::unique_lock lock(mutex_);
-    slot_released_.wait(lock, [&] { return large_transfer_count_ + slot_count <= kMaxLargeTransferCount; });
+    slot_released_.wait(lock,
+                        [&] { return is_aborted_ || large_transfer_count_ + slot_count <= kMaxLargeTransferCount; });
     if (is_aborted_) return {};
     large_transfer_count_ += slot_count;
   }
