@@ -11,10 +11,9 @@
 it for 30 s. The rule depends on `User-Agent`, because another client's DELETE after a refusal is meant. A gateway that dies
 cannot record a failure, so rclone's upload is also recorded at its start, which costs two batched commits. If it reaches no
 gateway, the server sees only a DELETE like that of `rclone deletefile`.
-For gfal2 no fix is possible: its DELETE precedes any sign of an upload, and equals that of `gfal-rm`.
+For gfal2, see below.
 
-**Test.** `test_refused_upload_keeps_the_previous_version` in `tests/system/test_client_defects.py`; its gfal2 case is an
-expected failure.
+**Test.** `test_refused_upload_keeps_the_previous_version` in `tests/system/test_client_defects.py`.
 `test_rclone_cleanup_after_a_gateway_crash_keeps_the_file` covers the crash.
 
 **A second test**, run by a model, lost the previous version in a catalog outage, because the DELETE overtook the delayed record
@@ -48,7 +47,25 @@ uploads to the directory waits up to 1 s for them to arrive, and can then be ref
 --delete-during` had no refusal at the default of 4 transfers. At 32 it had 32, and succeeded in rclone's second attempt. Tests:
 `test_rclone_cleanup_after_a_lost_upload_keeps_the_file` and the three after it.
 
-**Still open.** gfal2, and an upload of rclone that no gateway could
-record, in two cases in which the requests do equal those of `rclone delete`: the file lies directly under the remote's `url`, for which
-rclone sends no MKCOL; or another rclone of that user lists the directory or the file between the MKCOL and the DELETE. The expected
-failure is `test_rclone_cleanup_after_a_lost_upload_to_the_root_keeps_the_file`.
+**A fourth test**, run by a model, lost the file when rclone learned of the failure after the 30 s, and when another user replaced the file
+before the DELETE. A recorded failure now also protects its path for an hour, until rclone looks it up again. Test:
+`test_late_rclone_cleanup_keeps_the_file`.
+
+**gfal2.** This journal had also claimed that the DELETE of `gfal-copy -f` equals that of `gfal-rm`. On its connection, it follows three
+PROPFINDs of the file (four with `dav://`), where that of `gfal-rm` follows one (two). The gateway answers the former with 202 and deletes
+nothing, so the upload replaces the file atomically. For an hour it then refuses the cleanup, a DELETE of that version after at most one
+PROPFIND. A wrong guess would acknowledge a delete that never happens, so the rule applies only to the traced version, gfal2-util 1.8.0 with
+gfal2 2.21, and only on a connection that began with the client's own `Keep-Alive` field. Cost: after a failed overwrite, `gfal-rm` of that
+version needs a `dav://` URL for an hour. Tests: `test_gfal_overwrite_replaces_the_file_or_keeps_it` and
+`test_gfal_rm_is_not_taken_for_an_overwrite`.
+
+**Still open.** All but the second have an expected failure in `tests/system/test_client_defects.py`.
+
+| Case | Why |
+|---|---|
+| An unrecorded upload of rclone directly under the remote's `url` | rclone sends no MKCOL, so the requests equal those of `rclone delete` |
+| Another rclone of that user lists the directory or the file just before the cleanup | The same |
+| `gfal-copy -f` through an HTTP proxy, on a new connection, or in another version | The lookups cannot be attributed or counted |
+| `rclone moveto` deletes its destination, and the MOVE is then refused | Not attempted. The DELETE precedes the MKCOL |
+| `rclone move` and `copy` take a file of the same size for equal | With a plain WebDAV remote, rclone compares no time and no checksum |
+| `gfal-copy -r` exits 0 after a refused upload, and does not escape local names | It continues after any error, and removes `#` and what follows before it sends the request |

@@ -15,3 +15,8 @@ sends nothing, and succeeds only if HEAD reports the file's checksum.
 client needs a new key: HTTP cannot tell a PUT that was lost from one that was overwritten.
 
 **Test.** `test_repeated_push_*` in `test_third_party_copy.py`, and `tests/catalog/test_pushes.py`.
+
+**A second test**, run by a model, paused an attempt before its PUT while a repeat delivered the file. The late attempt then sent all but
+the last block, and XRootD, which truncates at the head of a PUT, kept a short file. An attempt now reads the record again just before
+each head, for one more catalog call. A pause between that call and the head remains possible: only the destination could fence it.
+Test: `test_late_push_does_not_truncate_the_file_of_its_repeat`.

@@ -36,7 +36,12 @@ only for one that is 30 minutes late, so that a read's record cannot expire whil
 |---|---|---|
 | The connection is lost in the last megabytes | A successful write to the socket closed the record | A complete download counts as cut at its end. For an hour after it, that user's unconditional resume of another version within the last 64 MiB gets 412, also if it belongs to a new download. One catalog row for each download, and no additional commit |
 | rclone repeats its ranges after a gateway's crash | The rule for repeats ignored open records | It reads them, for 15 minutes. That long, rclone cannot download a new version of the same size in parallel ranges after a cut. The ranges of a complete download are refused only for a minute after a refused resume, which costs a second catalog call for each of its ranges |
-| The file is replaced between rclone's listing and its parallel ranges | rclone trusts the listed size, and ignores `ETag` and the size in `Content-Range` | Still open: each request equals a new reader's |
+| The file is replaced between rclone's listing and its parallel ranges | rclone trusts the listed size, and ignores `ETag` and the size in `Content-Range` | See below |
 
-Tests: `test_complete_read_restricts_only_its_unconditional_resume`, `test_rclone_does_not_repeat_its_range_after_a_gateway_crash`
-and the expected failure `test_rclone_does_not_apply_a_listed_size_to_a_larger_version`.
+Tests: `test_complete_read_restricts_only_its_unconditional_resume` and `test_rclone_does_not_repeat_its_range_after_a_gateway_crash`.
+
+**A review**, run by a model, refuted the claim that rclone's ranges equal a new reader's: they follow its PROPFIND. The catalog now keeps, for an
+hour, the file that a user's rclone last looked up at a path, and the creation time of the newest file in its last listing of a directory. A range
+of a file that neither included gets 412, and rclone's next attempt lists again. Cost: a batched commit and a row for each such PROPFIND, and a
+catalog call for each range. Still open: that user lists the directory again in between, the listing is over an hour old, or an older file is moved
+over a listed one. Test: `test_rclone_does_not_apply_a_listed_size_to_a_larger_version`, whose last case is an expected failure.

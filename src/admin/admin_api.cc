@@ -76,6 +76,7 @@ Result<Operation> read_operation(http::Exchange& exchange, const auth::Principal
   if (!has_only_printable_text(to_json(operation))) {
     return make_error(ErrorCode::invalid_argument, "a string in the request contains a control character");
   }
+  if (effect != Effect::none) FTA_TRY(exchange.check_client_is_waiting());
   return operation;
 }
 

@@ -36,4 +36,27 @@ struct CheckResumedRead {
   FTA_FIELDS(CheckResumedRead, range, refuses_repeat)
 };
 
+struct ListedVersion {
+  std::string user;
+  std::string path;
+  FileId file_id;             // None for a directory.
+  int64_t created_at_us = 0;  // For a directory, that of its newest file.
+  FTA_FIELDS(ListedVersion, user, path, file_id, created_at_us)
+};
+
+// rclone derives its ranges from the size in a PROPFIND. This replaces the user's previous record of the path, and
+// lasts at least an hour.
+struct RecordListing {
+  FTA_OPERATION(record_listing, batched, Empty)
+  ListedVersion listing;
+  FTA_FIELDS(RecordListing, listing)
+};
+
+// Fails with precondition_failed if the path or its parent has a recorded listing, and neither included `file`.
+struct CheckListedVersion {
+  FTA_OPERATION(check_listed_version, batched, Empty)
+  ListedVersion file;
+  FTA_FIELDS(CheckListedVersion, file)
+};
+
 }  // namespace fta::catalog

@@ -2,6 +2,8 @@
 // the parent before each PUT and MOVE, and between that MKCOL and its cleanup it sends no PROPFIND of the file or the
 // directory, as it does before a deliberate DELETE. An intent is such a MKCOL whose PUT or MOVE has not been seen. It
 // names no file, so it protects all files of the directory from the user's rclone, for 15 minutes.
+// RecordFailedReplacement protects its own path in the same way, for an hour, because rclone can learn of a failure
+// late.
 #pragma once
 
 #include <string>

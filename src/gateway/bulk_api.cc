@@ -31,6 +31,7 @@ Status delete_files(const Call& call) {
   auto alternatives = list_literal_paths(call, list);
   const catalog::DeleteFiles operation{FTA_TRY(call.get_identity()), std::move(list.paths), std::move(alternatives)};
   FTA_FAULT_POINT("delete.before_bulk_commit");
+  FTA_TRY(call.exchange.check_client_is_waiting());
   const catalog::DeleteFilesOutcome outcome = FTA_TRY(call.gateway.get_catalog().call(operation));
   FTA_FAULT_POINT("delete.after_bulk_commit");
   json::array not_found;
@@ -80,6 +81,7 @@ Status handle_api_call(const Call& call) {
   boost::split(names, call.path.substr(kApiPrefix.size()), [](char character) { return character == '/'; });
   const std::string request_id = names.size() > 2 ? std::exchange(names[2], "ID") : "";
   const std::string route = fmt::format("{} {}", call.exchange.get_request().method, fmt::join(names, "/"));
+  FTA_TRY(call.exchange.check_client_is_waiting());
   if (route == "POST /stage") return create_stage_request(call);
   if (route == "GET /stage/ID") return poll_stage_request(call, request_id);
   if (route == "POST /stage/ID/cancel") return cancel_stage_files(call, request_id);

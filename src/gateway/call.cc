@@ -30,6 +30,10 @@ Result<catalog::Entry> Call::look_up_visible_entry() const {
   return node::look_up_visible_entry(gateway.get_catalog(), principal, path);
 }
 
+catalog::ListedVersion Call::describe_version(FileId file_id, double created_at_s) const {
+  return {principal.subject, path, file_id, std::llround(created_at_s * 1e6)};
+}
+
 Status Call::respond_with_error(const Error& error, std::optional<int> status) const {
   if (exchange.has_begun_response()) return tl::unexpected(error);
   http::Response response = http::make_problem_response(error, status);

@@ -1,6 +1,7 @@
 // One authenticated request, and the helpers that its handlers share.
 #pragma once
 
+#include "catalog/read_operations.h"
 #include "gateway/gateway.h"
 
 namespace fta::gateway {
@@ -23,6 +24,9 @@ struct Call {
   // See catalog/read_operations.h.
   bool resumes_unconditionally() const { return has_user_agent({"rclone/", "libdavix/", "curl/", "Wget/"}); }
   bool repeats_cut_ranges() const { return has_user_agent({"rclone/"}); }
+  bool trusts_listed_size() const { return has_user_agent({"rclone/"}); }
+  // False for the PROPFIND without a trailing slash, with which rclone only checks whether its argument is a file.
+  bool lists_directory() const { return exchange.get_request().path.ends_with('/') && get_header("Depth") != "0"; }
   // Their recursive downloads exit with status 0 after any failed GET.
   bool ignores_failed_reads() const { return has_user_agent({"gfal2-util/", "libdavix/"}); }
   bool has_user_agent(std::initializer_list<std::string_view> prefixes) const;
@@ -32,6 +36,8 @@ struct Call {
 
   // Finds `path`. A directory above the token's scope is visible too, since clients look up the ancestors of a file.
   Result<catalog::Entry> look_up_visible_entry() const;
+
+  catalog::ListedVersion describe_version(FileId file_id, double created_at_s) const;
 
   // Answers with a problem, with `status` in place of the error's usual one if it is given.
   Status respond_with_error(const Error& error, std::optional<int> status = {}) const;

@@ -76,7 +76,7 @@ catalog::RequestedRange describe_range(const Call& call, const catalog::Entry& e
   return {call.principal.subject, call.path, entry.file_id, range.offset, get_end(range)};
 }
 
-// Refuses a Range that would complete a cut response for another file.
+// Refuses a Range that would complete a cut response for another file, or that derives from the size of another.
 Status check_resume(const Call& call, const catalog::Entry& entry) {
   if (!call.get_header("If-Range").empty() || !call.get_header_list("If-Match").empty()) return {};
   // As requested, because the present file can be shorter.
@@ -92,6 +92,9 @@ Status check_resume(const Call& call, const catalog::Entry& entry) {
     if (!outcome) return tl::unexpected(outcome.error());
   }
   if (call.repeats_cut_ranges()) FTA_TRY(catalog.call(catalog::CheckResumedRead{range, /*refuses_repeat=*/true}));
+  if (call.trusts_listed_size()) {
+    FTA_TRY(catalog.call(catalog::CheckListedVersion{call.describe_version(entry.file_id, entry.created_at_s)}));
+  }
   return {};
 }
 
@@ -223,7 +226,11 @@ Status require_disk_copy(const Call& call, const catalog::Entry& entry) {
   if (!call.principal.has_permission(auth::Permission::stage, call.path)) {
     // The node returns, or the repair sweep recalls the file, without a request of the caller's.
     const catalog::LookUpEntry lookup{.file_id = entry.file_id, .include_details = true};
-    if (FTA_TRY(call.gateway.get_catalog().call(lookup)).is_pinned) {
+    const catalog::Entry details = FTA_TRY(call.gateway.get_catalog().call(lookup));
+    if (details.tape_copies.empty()) {
+      return make_error(ErrorCode::unavailable, "{} has no tape copy yet, and its disk copies are offline", call.path);
+    }
+    if (details.is_pinned) {
       return make_error(ErrorCode::unavailable, "{} is pinned, but its disk copy is lost or offline", call.path);
     }
     return make_error(code, "{} is not on disk, and recalling it needs storage.stage", call.path);

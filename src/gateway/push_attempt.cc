@@ -9,6 +9,14 @@ namespace fta::gateway {
 using catalog::PushRecord;
 using catalog::PushState;
 
+namespace {
+
+tl::unexpected<Error> make_delivered_error() {
+  return make_error(ErrorCode::unavailable, "another request with this Idempotency-Key has sent the file");
+}
+
+}  // namespace
+
 PushAttempt::PushAttempt(const Call& call, catalog::RequestIdentity identity, std::string conditions)
     : catalog_(call.gateway.get_catalog()),
       operation_{std::move(identity), call.path, std::move(conditions)},
@@ -16,10 +24,16 @@ PushAttempt::PushAttempt(const Call& call, catalog::RequestIdentity identity, st
 
 Result<PushRecord> PushAttempt::look_up_record() const { return store_record({}); }
 
+Status PushAttempt::check_not_delivered() const {
+  const PushRecord record = FTA_TRY(look_up_record());
+  if (record.state == PushState::unsent || record.attempt_id == attempt_id_) return {};
+  return make_delivered_error();
+}
+
 Status PushAttempt::claim_delivery(FileId file_id) {
   is_claim_requested_ = true;
   if (FTA_TRY(store_record({PushState::sent, attempt_id_, file_id})).attempt_id == attempt_id_) return {};
-  return make_error(ErrorCode::unavailable, "another request with this Idempotency-Key has sent the file");
+  return make_delivered_error();
 }
 
 Status PushAttempt::record_outcome(Status outcome) const {

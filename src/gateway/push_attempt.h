@@ -15,6 +15,9 @@ class PushAttempt {
   // Returns what earlier attempts have recorded.
   Result<catalog::PushRecord> look_up_record() const;
 
+  // Must succeed before the head of a PUT, at which a destination can truncate the file of another attempt.
+  Status check_not_delivered() const;
+
   // Must succeed before the write that completes a PUT. Fails if another attempt may have delivered the file.
   Status claim_delivery(FileId file_id);
 

@@ -27,7 +27,7 @@ tl::unexpected<Error> make_other_content_error() {
 class FileStorer {
  public:
   FileStorer(const Call& call, const StoreRequest& request, catalog::RequestIdentity identity)
-      : gateway_(call.gateway), request_(request), verifier_(request.claims) {
+      : gateway_(call.gateway), exchange_(call.exchange), request_(request), verifier_(request.claims) {
     const std::string_view metadata = call.get_header("ArchiveMetadata");
     commit_ = {
         .identity = std::move(identity),
@@ -183,7 +183,7 @@ class FileStorer {
   Result<catalog::UploadOutcome> commit_file() {
     FTA_TRY(verify_claims());
     FTA_FAULT_POINT("write.before_commit");
-    FTA_TRY(request_.check_cancellation());
+    FTA_TRY(exchange_.check_client_is_waiting());
     // The client may have stored a newer version since its connection was closed.
     if (is_work_aborted()) return make_error(ErrorCode::timeout, "the upload has waited too long for the buffer disk");
     const catalog::UploadOutcome outcome = FTA_TRY(gateway_.get_catalog().call(commit_));
@@ -198,6 +198,7 @@ class FileStorer {
   }
 
   Gateway& gateway_;
+  const http::Exchange& exchange_;
   const StoreRequest& request_;
   http::DigestVerifier verifier_;
   catalog::CommitUpload commit_;

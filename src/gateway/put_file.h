@@ -17,8 +17,6 @@ struct StoreRequest {
   http::IntegrityClaims claims;
   std::function<Result<http::IntegrityClaims>()> parse_trailers;
   std::string source_digest;  // Identifies the source of a pull, which a repeat must have too.
-  // Called just before the commit.
-  std::function<Status()> check_cancellation = [] { return Status(); };
 };
 
 // Durably stores a file at call.path. Precondition: the caller has the permission `create` there.

@@ -89,7 +89,6 @@ class Transfer {
     }
     request->is_exclusive = is_exclusive;
     request->source_digest = source_digest;
-    request->check_cancellation = [this] { return check_cancellation(); };
     FTA_TRY(store_file(call_, *request));
     return {};
   }
@@ -111,6 +110,9 @@ class Transfer {
     const std::jthread hold = entry.size > 0 ? call_.gateway.buffer.hold_file(entry) : std::jthread();
     FTA_TRY(verify_stored_file(entry, claims));
     FTA_TRY(report_progress(0));
+    if (is_exclusive && fetch_remote_head().status == 200) {  // XRootD ignores If-None-Match.
+      return make_error(ErrorCode::precondition_failed, "the destination already exists, and Overwrite is F");
+    }
     return attempt.record_outcome(send_file(entry, is_exclusive, attempt).and_then([&](PutAnswer answer) {
       return verify_destination(entry, answer);
     }));
@@ -150,10 +152,7 @@ class Transfer {
     stored
   };
 
-  Status check_cancellation() const {
-    if (!call_.exchange.is_peer_closed()) return {};
-    return make_error(ErrorCode::cancelled, "the client closed the connection");
-  }
+  Status check_cancellation() const { return call_.exchange.check_client_is_waiting(); }
 
   // A digest, because the URL can hold a credential.
   std::string compute_source_digest(const IntegrityClaims& claims) const {
@@ -320,6 +319,7 @@ class Transfer {
       is_redirected = next.url != remote_.url;
       constexpr int kExpectationFailed = 417;
       for (bool expects_continue = entry.size > 0;; expects_continue = false) {
+        FTA_TRY(attempt.check_not_delivered());
         StreamPointer stream = FTA_TRY(call_.gateway.external_client.open_upload(next, entry.size, expects_continue));
         if (entry.size == 0) attempt.set_possibly_stored(true);
         is_sent = FTA_TRY(send_body(entry, *stream, attempt));

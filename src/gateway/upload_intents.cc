@@ -26,9 +26,7 @@ Status match_upload_intent(const Call& call, const std::string& destination) {
 
 Status lift_upload_intents(const Call& call, const catalog::Entry& entry) {
   if (!entry.is_directory) return call_if_client_cleans_up<catalog::ExemptFromUploadIntents>(call, call.path);
-  // Without the slash, rclone only checks whether its argument is a file, as it does at the start of any command.
-  const bool is_listing = call.exchange.get_request().path.ends_with('/') && call.get_header("Depth") != "0";
-  return is_listing ? call_if_client_cleans_up<catalog::ClearUploadIntents>(call, call.path) : Status();
+  return call.lists_directory() ? call_if_client_cleans_up<catalog::ClearUploadIntents>(call, call.path) : Status();
 }
 
 Status check_upload_intents(const Call& call) {

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "common/fault_point.h"
+#include "gateway/gfal_overwrite.h"
 #include "gateway/multistatus.h"
 #include "gateway/paths.h"
 #include "gateway/put_file.h"
@@ -11,17 +12,26 @@
 namespace fta::gateway {
 namespace {
 
+Status record_listing(const Call& call, FileId file_id, double created_at_s) {
+  if (!call.trusts_listed_size()) return {};
+  FTA_TRY(call.gateway.get_catalog().call(catalog::RecordListing{call.describe_version(file_id, created_at_s)}));
+  return {};
+}
+
 Status append_children(const Call& call, StreamedResponse& response) {
   const std::string prefix = call.path == "/" ? "/" : call.path + "/";
   catalog::ListDirectory list{.path = call.path};
+  double newest_created_at_s = 0;
   while (true) {
     const std::vector<catalog::Entry> children = FTA_TRY(call.gateway.get_catalog().call(list));
     for (const catalog::Entry& child : children) {
       FTA_TRY(response.append(format_response_element(prefix + child.name, child)));
+      if (!child.is_directory) newest_created_at_s = std::max(newest_created_at_s, child.created_at_s);
     }
-    if (std::ssize(children) < list.limit) return {};
+    if (std::ssize(children) < list.limit) break;
     list.after_name = children.back().name;
   }
+  return newest_created_at_s > 0 && call.lists_directory() ? record_listing(call, {}, newest_created_at_s) : Status();
 }
 
 }  // namespace
@@ -32,9 +42,11 @@ Status handle_delete(const Call& call) {
     FTA_TRY(call.gateway.failed_uploads.check_delete(call.gateway.get_catalog(), {call.principal.subject, call.path}));
   }
   FTA_TRY(check_upload_intents(call));
+  if (FTA_TRY(defer_overwrite_delete(call))) return call.exchange.send_response({202});
   const catalog::DeleteEntry operation{FTA_TRY(call.get_identity()), call.path,
                                        boost::iequals(call.get_header("Depth"), "infinity")};
   FTA_FAULT_POINT("delete.before_commit");
+  FTA_TRY(call.exchange.check_client_is_waiting());
   FTA_TRY(call.gateway.get_catalog().call(operation));
   FTA_FAULT_POINT("delete.after_commit");
   return call.exchange.send_response({204});
@@ -49,6 +61,7 @@ Status handle_mkcol(const Call& call) {
     return call.respond_with_error({ErrorCode::invalid_argument, "MKCOL takes no body"}, 415);
   }
   FTA_TRY(call.exchange.check_credential());
+  FTA_TRY(call.exchange.check_client_is_waiting());
   const auto outcome = call.gateway.get_catalog().call(catalog::MakeDirectory{FTA_TRY(call.get_identity()), call.path});
   if (outcome) return call.exchange.send_response({201});
   if (outcome.error().code != ErrorCode::already_exists) return tl::unexpected(outcome.error());
@@ -66,6 +79,7 @@ Status handle_move(const Call& call) {
   FTA_TRY(match_upload_intent(call, *destination));
   const bool is_exclusive = FTA_TRY(call.forbids_overwrite());
   const bool may_replace = !is_exclusive && call.principal.has_permission(auth::Permission::modify, *destination);
+  FTA_TRY(call.exchange.check_client_is_waiting());
   const auto outcome = call.gateway.get_catalog().call(catalog::MoveEntry{
       FTA_TRY(call.get_identity()), call.path, *destination, may_replace, is_exclusive ? "exclusive" : ""});
   // Also after a replacement, where RFC 4918 has 204: Rucio accepts only 201.
@@ -87,6 +101,8 @@ Status handle_propfind(const Call& call) {
   const catalog::Entry entry = FTA_TRY(call.look_up_visible_entry());
   FTA_TRY(confirm_upload_receipt(call, entry));
   FTA_TRY(lift_upload_intents(call, entry));
+  if (!entry.is_directory) FTA_TRY(record_listing(call, entry.file_id, entry.created_at_s));
+  if (depth == "0") track_lookup(call, entry);
   std::optional<Quota> quota;
   if (entry.is_directory && depth == "0") {
     quota =

@@ -1,6 +1,7 @@
 // A blocking HTTP/1.1 server with one thread per connection.
 #pragma once
 
+#include <any>
 #include <functional>
 #include <memory>
 #include <shared_mutex>
@@ -64,6 +65,8 @@ class Exchange {
 
   virtual const Request& get_request() const = 0;
   virtual ExchangeRecord& get_record() = 0;
+  // Empty at first, and kept for the later requests of the connection.
+  virtual std::any& get_connection_state() = 0;
 
   // Sends `100 Continue` if the client waits for it. The first read does this too; a response before then replaces it.
   virtual Status accept_body() = 0;
@@ -107,6 +110,11 @@ class Exchange {
 
   // True if the client has closed the connection. Does not block.
   virtual bool is_peer_closed() const = 0;
+  // Call it before a change: a client that has given up may have made a later one, which this one would undo.
+  Status check_client_is_waiting() const {
+    if (!is_peer_closed()) return {};
+    return make_error(ErrorCode::cancelled, "the client closed the connection");
+  }
   // Requested when the server stops.
   virtual std::stop_token get_stop_token() const = 0;
   // Replaces ServerOptions::io_timeout_s for the rest of this exchange.

@@ -42,6 +42,16 @@ def test_get_without_the_stage_scope_is_retryable_while_a_pinned_file_is_offline
     assert result.returncode == 75 and "is pinned" in result.stderr, result.stderr
 
 
+def test_get_without_the_stage_scope_is_retryable_while_an_unarchived_file_is_offline(cluster, tmp_path):
+    token = cluster.create_token("reader", "storage.read:/")
+    cluster.run_fta("drive", "down", "--all")
+    cluster.write_file("/file", b"content")
+    cluster.kill(*[name for name, in cluster.query_catalog("SELECT name FROM replicas JOIN nodes USING (node_id)")])
+    wait_until(lambda: cluster.get_locality("/file") == "UNAVAILABLE")
+    result = run_as_user(cluster, token, "get", "/file", tmp_path, "--timeout", 5, check=False)
+    assert result.returncode == 75 and "storage.stage" not in result.stderr, result.stderr
+
+
 def test_path_outside_the_stage_scope_fails_permanently_and_alone(cluster, tmp_path):
     token = cluster.create_token("reader", "storage.read:/", "storage.stage:/own")
     cluster.evict(write_files(cluster, "/own", "file") + write_files(cluster, "/other", "file"))

@@ -13,19 +13,59 @@ from http_relay import serve_relay
 pytestmark = pytest.mark.settings(catalog_members=1, buffer_capacity_bytes="20MB")
 
 
-@pytest.mark.parametrize("program", ["rclone", pytest.param("gfal-copy", marks=known_bugs.expect_failure(
-    "X9: gfal-copy -f deletes the previous version before its upload"))])
+@pytest.mark.parametrize("program", ["rclone", "gfal-copy"])
 def test_refused_upload_keeps_the_previous_version(shared_cluster, directory, tmp_path, program):
     path = f"{directory}/file"
     shared_cluster.write_file(path, b"previous")
     (tmp_path / "large").write_bytes(bytes(21_000_000))
     option, destination = ("copyto", ":webdav:") if program == "rclone" else ("-f", shared_cluster.endpoints[0])
     assert run_client(shared_cluster, program, option, tmp_path / "large", destination + path, check=False).returncode
-    with known_bugs.check_promise():
-        assert shared_cluster.read_file(path) == b"previous"
+    assert shared_cluster.read_file(path) == b"previous"
     shared_cluster.write_file(path, b"next")
     run_client(shared_cluster, "rclone", "deletefile", f":webdav:{path}")
     assert shared_cluster.get(path).status_code == 404
+
+
+@pytest.mark.parametrize("scheme", ["http", "dav"])
+@pytest.mark.parametrize("options, destination_name", [([], "/file"), (["-p", "-K", "ADLER32"], "/file"), ([], "")])
+def test_gfal_overwrite_replaces_the_file_or_keeps_it(shared_cluster, directory, tmp_path, scheme, options,
+                                                      destination_name):
+    cluster, url = shared_cluster, shared_cluster.endpoints[0].replace("http", scheme) + directory
+    cluster.write_file(f"{directory}/file", b"previous")
+    for content, is_stored, expected in [(bytes(21_000_000), False, b"previous"), (b"new", True, b"new")]:
+        (tmp_path / "file").write_bytes(content)
+        result = run_client(cluster, "gfal-copy", "-f", *options, tmp_path / "file", url + destination_name,
+                            check=False)
+        assert (result.returncode == 0, cluster.read_file(f"{directory}/file")) == (is_stored, expected)
+    run_client(cluster, "gfal-rm", f"{url}/file")
+    assert cluster.get(f"{directory}/file").status_code == 404
+
+
+@pytest.mark.parametrize("scheme", ["http", "dav"])
+@pytest.mark.parametrize("arguments", ["{url}/a {url}/b", "-r {url}", "-r {url}/a {url}/b", "--bulk {url}/a {url}/b",
+                                       "--just-delete {url}/a {url}/b"])
+def test_gfal_rm_is_not_taken_for_an_overwrite(shared_cluster, directory, scheme, arguments):
+    paths = [f"{directory}/a", f"{directory}/b"]
+    for path in paths:
+        shared_cluster.write_file(path, b"content")
+    url = shared_cluster.endpoints[0].replace("http", scheme) + directory
+    run_client(shared_cluster, "gfal-rm", *arguments.format(url=url).split())
+    assert [shared_cluster.get(path).status_code for path in paths] == [404, 404]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("command", ["deletefile {remote}/file", "delete {remote}"])
+def test_late_rclone_cleanup_keeps_the_file(shared_cluster, directory, is_replaced, command):
+    cluster, path, options = shared_cluster, f"{directory}/file", {"headers": {"User-Agent": "rclone/v1.60.1"}}
+    cluster.write_file(path, b"previous")
+    check_problem(cluster.put(path, b"new", headers=options["headers"] | {"Digest": "adler32=00000001"}), 400)
+    if is_replaced:
+        cluster.write_file(path, b"of another writer")
+    else:
+        cluster.query_catalog("UPDATE failed_replacements SET uptime_s = uptime_s - 100")
+    check_problem(cluster.delete(path, **options), 412)
+    run_client(cluster, "rclone", "--retries=1", *command.format(remote=f":webdav:{directory}").split())
+    assert cluster.get(path).status_code == 404
 
 
 @pytest.mark.parametrize("fault_point, expected", [("write.after_begin", b"previous"), ("write.after_commit", b"new")])
@@ -76,6 +116,49 @@ def test_rclone_cleanup_after_its_token_expired_keeps_the_file(shared_cluster, d
 def drop_upload(request):
     if request.command == "PUT":
         raise ConnectionError
+
+
+def remove_keep_alive(request):
+    del request.headers["Keep-Alive"]
+
+
+@known_bugs.expect_failure("X9: behind an HTTP proxy, gfal-copy -f deletes the previous version before its upload")
+def test_refused_gfal_overwrite_through_a_proxy_keeps_the_previous_version(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(directory, b"previous")
+    (tmp_path / "file").write_bytes(b"new")
+    with serve_relay(shared_cluster, remove_keep_alive, drop_upload) as url:
+        assert run_client(shared_cluster, "gfal-copy", "-f", tmp_path / "file", url + directory, check=False).returncode
+    with known_bugs.check_promise():
+        assert shared_cluster.read_file(directory) == b"previous"
+
+
+@known_bugs.expect_failure("X9: rclone moveto deletes its destination before a MOVE that is refused")
+def test_refused_rclone_move_keeps_its_destination(shared_cluster, directory):
+    shared_cluster.write_file(f"{directory}/raw/file", b"source")
+    shared_cluster.write_file(f"{directory}/work/file", b"destination")
+    token = shared_cluster.create_token("mover", "storage.read:/", f"storage.modify:{directory}/work")
+    assert run_client(shared_cluster, "rclone", "moveto", f":webdav:{directory}/raw/file",
+                      f":webdav:{directory}/work/file", token=token, check=False).returncode
+    with known_bugs.check_promise():
+        assert shared_cluster.read_file(f"{directory}/work/file") == b"destination"
+
+
+@known_bugs.expect_failure("X9: rclone move takes files of the same size for equal, and deletes its source")
+def test_rclone_move_stores_a_version_of_the_same_size(shared_cluster, directory, tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"old")
+    (tmp_path / "file").write_bytes(b"new")
+    run_client(shared_cluster, "rclone", "move", tmp_path, f":webdav:{directory}")
+    with known_bugs.check_promise():
+        assert shared_cluster.read_file(f"{directory}/file") == b"new"
+
+
+@known_bugs.expect_failure("X9: gfal-copy -r exits 0 after a refused upload")
+def test_recursive_gfal_upload_fails_if_a_file_is_refused(shared_cluster, directory, tmp_path):
+    (tmp_path / "large").write_bytes(bytes(21_000_000))
+    result = run_client(shared_cluster, "gfal-copy", "-r", tmp_path, shared_cluster.endpoints[0] + directory,
+                        check=False)
+    with known_bugs.check_promise():
+        assert result.returncode != 0
 
 
 def fail_upload(cluster, path, tmp_path, **hooks):

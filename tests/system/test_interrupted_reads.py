@@ -90,21 +90,29 @@ def test_rclone_does_not_apply_its_ranges_to_a_larger_version(shared_cluster, di
     assert is_whole_version or download.result().returncode != 0
 
 
-@known_bugs.expect_failure("X61: rclone applies the size in its listing to a file that was replaced since then")
-def test_rclone_does_not_apply_a_listed_size_to_a_larger_version(shared_cluster, directory, tmp_path):
+@pytest.mark.parametrize("source_name, is_listed_again", [
+    ("", False), ("/file", False),
+    pytest.param("", True, marks=known_bugs.expect_failure("X61: a second listing hides that rclone's is outdated"))])
+def test_rclone_does_not_apply_a_listed_size_to_a_larger_version(shared_cluster, directory, tmp_path, source_name,
+                                                                 is_listed_again):
+    def replace_file(_):
+        shared_cluster.write_file(path, new)
+        if is_listed_again:
+            run_client(shared_cluster, "rclone", "lsf", f":webdav:{directory}")
+
     def replace_before_read(request):
         with lock:
             replace_once(request)
 
-    lock, new = threading.Lock(), os.urandom(5 * MIB)
-    replace_once = call_once_at("GET", directory, lambda _: shared_cluster.write_file(directory, new))
-    shared_cluster.write_file(directory, bytes(4 * MIB))
+    lock, path, new = threading.Lock(), f"{directory}/file", os.urandom(5 * MIB)
+    replace_once = call_once_at("GET", path, replace_file)
+    shared_cluster.write_file(path, bytes(4 * MIB))
     with serve_relay(shared_cluster, replace_before_read) as url:
-        result = run_client(shared_cluster, "rclone", "copyto", f"--webdav-url={url}", "--multi-thread-cutoff=3M",
-                            f":webdav:{directory}", tmp_path / "copy", check=False)
-    is_whole_version = (tmp_path / "copy").exists() and (tmp_path / "copy").read_bytes() == new
+        run_client(shared_cluster, "rclone", "copy", f"--webdav-url={url}", "--multi-thread-cutoff=1M",
+                   f":webdav:{directory}{source_name}", tmp_path)
+    is_whole_version = (tmp_path / "file").read_bytes() == new
     with known_bugs.check_promise():
-        assert is_whole_version or result.returncode != 0
+        assert is_whole_version
 
 
 def test_rclone_does_not_repeat_its_range_after_a_gateway_crash(shared_cluster, directory):

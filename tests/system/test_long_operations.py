@@ -41,7 +41,7 @@ def test_upload_that_progresses_outlasts_a_day(cluster):
 def test_recorded_transfer_outlasts_a_catalog_outage(cluster, method):
     """The transfer is paced until the catalog is back, because its end needs the catalog."""
     chunk, chunk_count, headers = bytes(200_000), 750, {"User-Agent": "rclone/v1.60.1"}
-    count_records = "SELECT count(*) FROM open_transfers"
+    count_records = "SELECT count(*) FROM open_transfers WHERE read_id <> 'listing'"
 
     def interrupt_catalog():
         wait_until(lambda: method == "GET" or cluster.query_catalog("SELECT 1 FROM uploads"))

@@ -1,5 +1,6 @@
 """HTTP third-party copy between a running cluster and servers on loopback."""
 
+import concurrent.futures
 import contextlib
 import gzip
 import hashlib
@@ -105,6 +106,37 @@ def test_push_to_xrootd_and_pull_back(site, xrootd_url, directory, content):
     response = site.request("COPY", f"{directory}/copy", headers={"Source": url, "RequireChecksumVerification": "true"})
     assert response.text.endswith(f"Transferred: {len(content)}\nTotal Stripe Count: 1\nEnd\nsuccess: Created\n")
     assert site.read_file(f"{directory}/copy") == content
+
+
+def test_exclusive_push_keeps_an_existing_file_on_xrootd(site, xrootd_url, directory):
+    for content, expected_outcome in [(b"first", "success"), (b"second", "failure")]:
+        site.write_file(directory, content)
+        outcome = copy(site, directory, Destination=xrootd_url + directory, Overwrite="F", Credential="none")
+        assert outcome.startswith(expected_outcome) and requests.get(xrootd_url + directory).content == b"first"
+
+
+def test_late_push_does_not_truncate_the_file_of_its_repeat(site, xrootd_url, directory):
+    def push_file(endpoint):
+        return site.request("COPY", directory, endpoint=endpoint, headers=headers).text.splitlines()[-1]
+
+    site.write_file(directory, CONTENT)
+    headers = {"Destination": xrootd_url + directory, "Idempotency-Key": directory,
+               "Digest": f"md5={hashlib.md5(CONTENT).hexdigest()}"}  # The gateway reads the file before its PUT.
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        with site.arm_fault_point("read.before_confirm", "pause", node_names=["buffer-0"]) as point:
+            late_attempt = pool.submit(push_file, 0)
+            point.wait_until_reached()
+            assert push_file(1).startswith("success")
+    assert "another request" in late_attempt.result()
+    assert requests.get(xrootd_url + directory).content == CONTENT
+
+
+def test_gfal_overwrite_by_a_pull_replaces_the_file(site, xrootd_url, directory):
+    site.write_file(directory, CONTENT)
+    assert copy(site, directory, Destination=xrootd_url + directory).startswith("success")
+    site.write_file(directory, b"previous")
+    run_client(site, "gfal-copy", "-f", "--copy-mode", "pull", xrootd_url + directory, site.endpoints[0] + directory)
+    assert site.read_file(directory) == CONTENT
 
 
 def test_gfal_copy_pushes_and_pulls(site, xrootd_url, directory):

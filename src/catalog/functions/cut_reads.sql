@@ -8,6 +8,10 @@ CREATE FUNCTION get_open_transfer_window_s() RETURNS float8 LANGUAGE sql IMMUTAB
 CREATE FUNCTION get_reader_key(arguments jsonb) RETURNS uuid LANGUAGE sql STABLE
 RETURN md5(concat(arguments->>'path', E'\n', arguments->>'user'))::uuid;
 
+CREATE FUNCTION get_parent_reader_key(arguments jsonb) RETURNS uuid LANGUAGE sql STABLE
+RETURN get_reader_key(arguments || jsonb_build_object(
+  'path', coalesce(nullif(regexp_replace(arguments->>'path', '/[^/]*$', ''), ''), '/')));
+
 CREATE FUNCTION record_cut_read(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   row_limit CONSTANT int := 100;

@@ -1,14 +1,18 @@
--- See upload_intent_operations.h. The records are rows of open_transfers: an intent under its directory's key, and an
--- exemption under its file's. start_offset holds the transaction id, which orders them.
-
-CREATE FUNCTION get_parent_reader_key(request jsonb) RETURNS uuid LANGUAGE sql STABLE
-RETURN get_reader_key(request || jsonb_build_object('path', regexp_replace(request->>'path', '/[^/]*$', '')));
+-- See upload_intent_operations.h. The records are rows of open_transfers: an intent under its directory's key, a
+-- failure under its file's, and an exemption under either.
+-- start_offset holds the transaction id, which orders them.
 
 CREATE FUNCTION insert_ordered_record(request jsonb, kind text) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
   RETURN open_transfer(jsonb_build_object(
     'read_id', kind,
     'range', request || jsonb_build_object('start_offset', pg_current_xact_id()::text::bigint, 'end_offset', 0)));
+END $$;
+
+CREATE FUNCTION replace_ordered_record(request jsonb, kind text) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM close_transfer(jsonb_build_object('transfer', jsonb_build_object('range', request, 'read_id', kind)));
+  RETURN insert_ordered_record(request, kind);
 END $$;
 
 CREATE VIEW upload_intents AS
@@ -31,27 +35,36 @@ END $$;
 
 CREATE FUNCTION clear_upload_intents(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN close_transfer(jsonb_build_object('transfer', jsonb_build_object('range', request, 'read_id', 'intent')));
+  PERFORM close_transfer(jsonb_build_object('transfer', jsonb_build_object('range', request, 'read_id', 'intent')));
+  RETURN replace_ordered_record(request, 'exemption');
 END $$;
 
-CREATE FUNCTION exempt_from_upload_intents(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE key uuid := get_parent_reader_key(request);
-BEGIN
-  PERFORM FROM upload_intents WHERE reader_key = key LIMIT 1;
-  IF NOT FOUND THEN RETURN '{}'; END IF;
-  RETURN insert_ordered_record(request, 'exemption');
-END $$;
-
-CREATE FUNCTION check_upload_intents(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+-- True if an intent or a failure is later than all exemptions of the file.
+CREATE FUNCTION is_cleanup_expected(request jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
   file_key uuid := get_reader_key(request);
   parent_key uuid := get_parent_reader_key(request);
-  exempted_by bigint := (SELECT max(start_offset) FROM open_transfers
-                         WHERE reader_key = file_key AND read_id = 'exemption');
+  exempted_by bigint := (SELECT coalesce(max(start_offset), 0) FROM open_transfers
+                         WHERE reader_key IN (file_key, parent_key) AND read_id = 'exemption');
 BEGIN
-  PERFORM FROM upload_intents WHERE reader_key = parent_key AND transaction_id > coalesce(exempted_by, 0) LIMIT 1;
-  IF NOT FOUND OR is_file_id((resolve_path(request->>'path')).entry_id) IS NOT TRUE THEN RETURN '{}'; END IF;
+  RETURN EXISTS (SELECT FROM upload_intents WHERE reader_key = parent_key AND transaction_id > exempted_by)
+         OR EXISTS (SELECT FROM open_transfers
+                    WHERE reader_key = file_key AND read_id = 'failure' AND start_offset > exempted_by
+                          AND bypass_index(uptime_s) >= get_service_time() - get_cut_read_lifetime_s());
+END $$;
+
+CREATE FUNCTION exempt_from_upload_intents(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT is_cleanup_expected(request) THEN RETURN '{}'; END IF;
+  RETURN replace_ordered_record(request, 'exemption');
+END $$;
+
+CREATE FUNCTION check_upload_intents(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF NOT is_cleanup_expected(request) OR is_file_id((resolve_path(request->>'path')).entry_id) IS NOT TRUE THEN
+    RETURN '{}';
+  END IF;
   RETURN make_error('precondition_failed', format(
-    '%s is a complete file, and no upload has followed a MKCOL of its directory, so this DELETE may be the cleanup of '
-    'a failed upload; to delete the file, run the command again', request->>'path'));
+    '%s is a complete file, and an upload to its directory has failed or not arrived since it was listed, so this '
+    'DELETE may be a cleanup; to delete the file, run the command again', request->>'path'));
 END $$;

@@ -1,0 +1,59 @@
+"""A request whose client has given up changes nothing, and an aborted command ends."""
+
+import contextlib
+import http.client
+import socket
+import threading
+
+import pytest
+
+from http_relay import run_relay
+
+pytestmark = pytest.mark.settings(catalog_members=1)
+
+
+@pytest.mark.parametrize("method, target, body", [
+    ("PUT", "{path}", "late"), ("DELETE", "{path}", ""), ("MOVE", "{path}", ""),
+    ("POST", "/api/v1/delete", '{{"paths": ["{path}"]}}')])
+def test_request_on_a_closed_connection_changes_nothing(shared_cluster, directory, method, target, body):
+    cluster = shared_cluster
+    cluster.write_file(directory, b"content")
+    body = body.format(path=directory)
+    head = (f"{method} {target.format(path=directory)} HTTP/1.1\r\nHost: archive\r\nContent-Length: {len(body)}\r\n"
+            f"Authorization: Bearer {cluster.admin_token}\r\nDestination: {directory}-moved\r\n\r\n")
+    with socket.create_connection(("127.0.0.1", int(cluster.endpoints[0].rpartition(":")[2]))) as connection:
+        # The request and the FIN arrive in one segment, as a gateway finds them after a pause.
+        connection.sendall((head + body).encode(), socket.MSG_MORE)
+        connection.shutdown(socket.SHUT_WR)
+        with contextlib.closing(http.client.HTTPResponse(connection)) as response:
+            response.begin()
+            problem = response.read()
+    assert cluster.read_file(directory) == b"content" and b"the client closed the connection" in problem
+
+
+def test_aborted_put_ends_while_large_files_wait_for_a_slot(shared_cluster, directory, tmp_path):
+    def refuse_upload(request):
+        if request.command != "PUT":
+            return
+        if request.path.endswith("/small"):
+            for _ in range(slot_count):
+                assert large_uploads.acquire(timeout=60)
+            request.headers.replace_header("Authorization", "Bearer invalid")
+        else:
+            large_uploads.release()
+            assert small_upload_ended.wait(60)
+            request.body = b""  # The checksum differs, which fails only this file.
+            request.headers.replace_header("Content-Length", "0")
+
+    def record_response(request):
+        if request.command == "PUT" and request.path.endswith("/small"):
+            threading.Timer(0.5, small_upload_ended.set).start()  # Only makes the hang more likely.
+
+    slot_count, large_uploads, small_upload_ended = 8, threading.Semaphore(0), threading.Event()
+    (tmp_path / "small").write_bytes(b"content")
+    for index in range(3 * slot_count):
+        with open(tmp_path / f"large-{index}", "wb") as file:
+            file.truncate(16 << 20)
+    with run_relay(shared_cluster, after_body=refuse_upload, after_response=record_response) as run:
+        result = run("put", "-r", tmp_path, directory)
+    assert result.returncode == 1 and "bearer token" in result.stderr
