@@ -62,6 +62,15 @@ Status run_role(node::Node& node, const node::TlsFileWatcher& tls_files) {
   serve_requests(node, tls_files);
 }
 
+// For an error of run_role. Those of the configuration, such as a library's conflicting pool, must fail `up`.
+void record_disk_fault(const std::filesystem::path& alarm_path, const Error& error) {
+  constexpr std::array kDiskCodes = {ErrorCode::io_error, ErrorCode::buffer_full, ErrorCode::corrupt,
+                                     ErrorCode::halted};
+  if (std::ranges::count(kDiskCodes, error.code) == 0) return;
+  const std::string alarm = fmt::format("{} its disk is unusable: {}", disk::kDiskFaultPrefix, error.message);
+  if (const Status status = replace_file(alarm_path, alarm); !status) spdlog::warn("{}", status.error().message);
+}
+
 // Returns only on failure.
 Status run_node(const std::string& config_file, const std::string& node_name) {
   FTA_TRY(node::configure_logging(node_name, "info"));
@@ -79,11 +88,21 @@ Status run_node(const std::string& config_file, const std::string& node_name) {
   // The port's owner can be this node, on another copy of its directory. Joining would fence that process, and report
   // everything that this copy lacks as lost.
   FTA_TRY(http::Socket::bind(node_config->listen_address, node_config->port));
+  // With another listen_address, such as 0.0.0.0, the bind succeeds on any machine, and no disk ties a scheduler to
+  // one.
+  if (node_config->role == Role::scheduler && node_config->listen_address != node_config->host &&
+      node::check_health(http::Client(node::make_client_options(config)), config, *node_config)) {
+    return make_error(ErrorCode::already_exists, "{} is already running at {}", node_name,
+                      get_node_url(config, *node_config));
+  }
+  const auto alarm_path = disk::get_alarm_path(std::filesystem::absolute(config_file).parent_path(), node_name);
   const std::jthread disk_monitor = FTA_TRY(disk::attach_disk(config_file, config, *node_config));
   const std::jthread watchdog = node::start_watchdog(config.settings, node_name);
   const auto node =
       FTA_TRY(node::Node::join(config, *node_config, std::filesystem::path(config_file).parent_path() / "logs"));
-  return run_role(*node, *tls_files);
+  Status status = run_role(*node, *tls_files);
+  record_disk_fault(alarm_path, status.error());
+  return status;
 }
 
 }  // namespace

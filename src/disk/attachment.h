@@ -20,4 +20,7 @@ Result<std::jthread> attach_disk(const std::filesystem::path& config_path, Clust
 // from a check that starts after the removal. An empty file is no alarm.
 std::filesystem::path get_alarm_path(const std::filesystem::path& cluster_directory, const std::string& node_name);
 
+// Starts the alarm of a node that is down because of its disk. `up` then leaves the machine's other nodes running.
+inline constexpr std::string_view kDiskFaultPrefix = "not started, because";
+
 }  // namespace fta::disk

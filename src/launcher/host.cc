@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string/predicate.hpp>
@@ -28,18 +29,15 @@ Result<std::string> find_sibling_program(const std::string& name) {
   return find_program(own_path.parent_path() / name);
 }
 
-constexpr std::string_view kDiskFaultPrefix = "not started, because";
+using disk::kDiskFaultPrefix;
 
-// Returns why the disk of a stopped `node` cannot store the files that the node writes at its start, or "". Errors that
-// are not the disk's, such as EACCES, are left to the node. A sync can be slow, and never returns on a hung disk.
-std::string find_disk_fault(const NodeStatus& node, bool should_sync) {
-  if (node.pid != 0 || node.role == Role::buffer || node.role == Role::backup) return "";
+// Returns the errno of a test write in `directory`, or in its nearest ancestor that exists, or 0.
+int write_test_file(std::filesystem::path directory, bool should_sync) {
   constexpr size_t kProbeBytes = 65'536;
-  std::filesystem::path directory = node.data_directory;
   while (::access(directory.c_str(), F_OK) != 0 && errno == ENOENT && directory.has_relative_path()) {
     directory = directory.parent_path();
   }
-  if (disk::is_read_only(directory)) return fmt::format("{} {} is read-only", kDiskFaultPrefix, node.data_directory);
+  if (disk::is_read_only(directory)) return EROFS;
   const int descriptor = ::open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
   int error_number = descriptor < 0 ? errno : ::posix_fallocate(descriptor, 0, kProbeBytes);
   if (error_number == 0 && should_sync) {
@@ -47,6 +45,36 @@ std::string find_disk_fault(const NodeStatus& node, bool should_sync) {
     if (::write(descriptor, data.data(), data.size()) < 0 || ::fsync(descriptor) != 0) error_number = errno;
   }
   if (descriptor >= 0) ::close(descriptor);
+  return error_number;
+}
+
+// Returns the result of write_test_file, or 0 after a timeout. It runs in a child without descriptors, because a
+// thread that waits for a hung disk would keep this process from exiting.
+int probe_disk(const std::filesystem::path& directory, bool should_sync) {
+  constexpr double kTimeoutS = 5;
+  const pid_t pid = ::fork();
+  if (pid < 0) return write_test_file(directory, should_sync);
+  if (pid == 0) {
+    ::close_range(0, ~0U, 0);
+    ::_exit(write_test_file(directory, should_sync));
+  }
+  int status = 0;
+  for (const double deadline_s = get_monotonic_s() + kTimeoutS; ::waitpid(pid, &status, WNOHANG) == 0;
+       sleep_for(0.001)) {
+    if (get_monotonic_s() < deadline_s) continue;
+    ::kill(pid, SIGKILL);
+    return 0;
+  }
+  return WIFEXITED(status) ? WEXITSTATUS(status) : 0;
+}
+
+// Returns why the disk of a stopped `node` cannot store the files that the node writes at its start, or "". A hung
+// disk, and errors that are not the disk's, such as EACCES, are left to the node. Buffer and backup nodes wait for
+// their disks, so they are probed only if `has_exited`, which adds a sync.
+std::string find_disk_fault(const NodeStatus& node, bool has_exited) {
+  if (node.pid != 0 || (!has_exited && (node.role == Role::buffer || node.role == Role::backup))) return "";
+  const int error_number = probe_disk(node.data_directory, has_exited);
+  if (error_number == EROFS) return fmt::format("{} {} is read-only", kDiskFaultPrefix, node.data_directory);
   if (error_number != ENOSPC && error_number != EDQUOT && error_number != EIO && error_number != EUCLEAN) return "";
   return fmt::format("{} {} is not writable: {}", kDiskFaultPrefix, node.data_directory,
                      std::generic_category().message(error_number));
@@ -180,18 +208,20 @@ std::vector<disk::Disk> Host::list_disks() const {
 }
 
 bool Host::is_blocked_by_disk(const NodeStatus& node) const {
-  return !find_disk_fault(node, /*should_sync=*/false).empty();
+  return !find_disk_fault(node, /*has_exited=*/false).empty();
 }
 
 bool Host::record_start_fault(const NodeStatus& node) const {
-  std::string fault = find_disk_fault(node, /*should_sync=*/true);
+  const std::filesystem::path alarm_path = disk::get_alarm_path(directory_, node.name);
+  if (node.pid == 0 && read_file(alarm_path).value_or("").starts_with(kDiskFaultPrefix)) return true;
+  std::string fault = find_disk_fault(node, /*has_exited=*/true);
   if (fault.empty()) fault = find_state_file_fault(node, status_.nodes, config_.cluster_id);
-  return !fault.empty() && replace_file(disk::get_alarm_path(directory_, node.name), fault);
+  return !fault.empty() && replace_file(alarm_path, fault);
 }
 
 std::string Host::read_disk_alarm(const std::string& node_name) const {
   const auto node = std::ranges::find(status_.nodes, node_name, &NodeStatus::name);
-  const std::string fault = node == status_.nodes.end() ? "" : find_disk_fault(*node, /*should_sync=*/false);
+  const std::string fault = node == status_.nodes.end() ? "" : find_disk_fault(*node, /*has_exited=*/false);
   return fault.empty() ? read_file(disk::get_alarm_path(directory_, node_name)).value_or("") : fault;
 }
 

@@ -38,8 +38,8 @@ class Host {
   // True if the node is down, and would exit at its start, because its disk is read-only, full or failed. Buffer and
   // backup nodes wait for their disks instead.
   bool is_blocked_by_disk(const NodeStatus& node) const;
-  // For a node that has exited at its start. Returns true, and raises its disk alarm, if a synced test write fails or
-  // its node.json is damaged.
+  // For a node that has exited at its start. Returns true, with its disk alarm raised, if the node has blamed its disk,
+  // a synced test write fails or its node.json is damaged.
   bool record_start_fault(const NodeStatus& node) const;
   // Returns "" unless the node waits for its disk, did when it stopped, or is blocked by an unwritable one.
   std::string read_disk_alarm(const std::string& node_name) const;

@@ -317,15 +317,7 @@ class Startup {
                       get_name(role), fmt::join(alarms, "\n"));
   }
 
-  Status check_health(const NodeConfig& node) const {
-    const auto response = client_.send(
-        {.url = get_node_url(host_.get_config(), node) + "/healthz" +
-                http::format_query({{"cluster_id", host_.get_config().cluster_id}, {"node_name", node.name}}),
-         .io_timeout_s = 2});
-    if (response && response->is_success()) return {};
-    return make_error(ErrorCode::unavailable, "{}: {}", node.name,
-                      response ? response->body : response.error().message);
-  }
+  Status check_health(const NodeConfig& node) const { return node::check_health(client_, host_.get_config(), node); }
 
   Host& host_;
   const catalog_member::Members members_;

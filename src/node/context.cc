@@ -47,6 +47,13 @@ void NodeContext::add_route(std::string method, std::string path, auth::Permissi
       });
 }
 
+Status check_health(const http::Client& client, const ClusterConfig& config, const NodeConfig& node) {
+  const std::string query = http::format_query({{"cluster_id", config.cluster_id}, {"node_name", node.name}});
+  const auto response = client.send({.url = get_node_url(config, node) + "/healthz" + query, .io_timeout_s = 2});
+  if (response && response->is_success()) return {};
+  return make_error(ErrorCode::unavailable, "{}: {}", node.name, response ? response->body : response.error().message);
+}
+
 http::ClientOptions make_client_options(const ClusterConfig& config, std::string bearer_token) {
   return {.io_timeout_s = config.settings.idle_timeout_s,
           .bearer_token = std::move(bearer_token),

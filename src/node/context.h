@@ -76,6 +76,9 @@ struct NodeContext {
 // Names `principal` in the access log's line for `exchange`.
 void record_principal(http::Exchange& exchange, const auth::Principal& principal);
 
+// Succeeds if `node` of this cluster answers /healthz at its URL. Otherwise the error is `unavailable`.
+Status check_health(const http::Client& client, const ClusterConfig& config, const NodeConfig& node);
+
 // Returns the options with which a client trusts this cluster's certificates.
 http::ClientOptions make_client_options(const ClusterConfig& config, std::string bearer_token = {});
 

@@ -8,6 +8,8 @@ import subprocess
 import pytest
 
 import harness
+import known_bugs
+from inventory_harness import Inventory
 from test_disk_identity import get_disk_alarms, replace_disk, unmount, wait_for_disk_alarms
 
 pytestmark = pytest.mark.settings(catalog_members=1)
@@ -34,6 +36,32 @@ int fdatasync(int descriptor) { return fsync(descriptor); }
 """
 
 
+# Blocks each access(2) and open(2) below the path in the macro DIRECTORY.
+HUNG_DISK_SOURCE = r"""
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static long call_with_path(long number, const char* path, int flags, int mode) {
+  const int working_directory = -100;
+  const size_t length = strlen(DIRECTORY);
+  while (strncmp(path, DIRECTORY, length) == 0 && (path[length] == '/' || path[length] == 0)) pause();
+  return syscall(number, working_directory, path, flags, mode);
+}
+
+int access(const char* path, int mode) { return call_with_path(SYS_faccessat, path, mode, 0); }
+int open(const char* path, int flags, int mode) { return call_with_path(SYS_openat, path, flags, mode); }
+"""
+
+
+def compile_disk_fault(source, directory, tmp_path):
+    """Returns the environment that preloads `source`."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "fault.so", "-xc", "-", f'-DDIRECTORY="{directory}"'],
+                   input=source, text=True, check=True)
+    return os.environ | {"LD_PRELOAD": str(tmp_path / "fault.so"),
+                         "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+
+
 def test_previous_disk_is_refused_while_its_replacement_is_pending(cluster):
     cluster.down()
     with unmount(cluster.directory, "library-0", has_mount_point=True):
@@ -47,11 +75,7 @@ def test_previous_disk_is_refused_while_its_replacement_is_pending(cluster):
 @pytest.mark.settings(catalog_members=3)
 def test_disk_that_fails_only_at_a_sync_keeps_only_its_member_down(cluster, tmp_path):
     name = "catalog-2"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "sync.so", "-xc", "-",
-                    f'-DDIRECTORY="{cluster.get_data_directory(name)}/"'],
-                   input=FAILING_SYNC_SOURCE, text=True, check=True)
-    environment = os.environ | {"LD_PRELOAD": str(tmp_path / "sync.so"),
-                                "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    environment = compile_disk_fault(FAILING_SYNC_SOURCE, f"{cluster.get_data_directory(name)}/", tmp_path)
     cluster.kill(name, "scheduler-1")
     for command in ("up", "status"):
         nodes = cluster.run_fta_json("cluster", command, env=environment)["nodes"]
@@ -121,3 +145,55 @@ def test_damaged_key_in_the_state_file_keeps_only_its_node_down(cluster, damages
     cluster.up().write_file("/file", b"content")
     assert {node["name"]: "node.json is unreadable" in node["detail"]
             for node in cluster.get_nodes(is_current=True) if not node["pid"]} == dict.fromkeys(damages, True)
+
+
+@pytest.mark.parametrize("damaged_name", ["label", "00"])
+def test_unusable_replica_store_keeps_only_its_node_down(cluster, damaged_name):
+    cluster.down()
+    path = cluster.get_data_directory("buffer-2") / "replicas" / damaged_name
+    if path.is_dir():
+        path.rmdir()
+    path.write_bytes(bytes(40))
+    cluster.up().write_file("/file", b"content")
+    assert {node["name"]: f"replicas/{damaged_name}" in node["detail"]
+            for node in cluster.get_nodes(is_current=True) if not node["pid"]} == {"buffer-2": True}
+    path.unlink()
+    assert cluster.up("--wait").get_node("buffer-2", True)["pid"]
+
+
+def start_first_host(make_cluster):
+    """The other hosts stay down, so the nodes wait for the catalog."""
+    inventory = Inventory(make_cluster, 176, backup_nodes=0)
+    inventory.write_file()
+    inventory.start_host(0)
+    return inventory, inventory.hosts[0]
+
+
+def test_hung_disk_does_not_block_the_start_of_other_nodes(make_cluster, tmp_path):
+    inventory, host = start_first_host(make_cluster)
+    host.kill("host0-tape", "host0-scheduler")
+    environment = compile_disk_fault(HUNG_DISK_SOURCE, host.get_data_directory("host0-tape"), tmp_path)
+    inventory.start_host(0, env=environment, timeout_s=60)
+    assert host.get_node("host0-scheduler", True)["pid"]
+
+
+@needs_mount_namespace
+@known_bugs.expect_failure("X211: `up` starts no node while the cluster directory's file system is full")
+def test_node_restarts_while_the_cluster_directory_is_full(make_cluster):
+    inventory = Inventory(make_cluster, 176, backup_nodes=0)
+    inventory.entries[3] = 'nodes = [{role = "buffer", data_directory = "../buffer"}]'
+    inventory.write_file()
+    directory, program = inventory.hosts[3].directory, harness.BIN_DIRECTORY / "fta"
+    directory.mkdir(exist_ok=True)
+    script = """set -e
+        mount -t tmpfs -o size=1M tmpfs "$1"
+        trap 'rm -f "$1/filler"; "$0" cluster down --dir "$1"' EXIT
+        "$0" cluster up --inventory "$2" --host host3
+        "$0" cluster kill --dir "$1" host3-buffer
+        cat /dev/zero > "$1/filler" 2> /dev/null || echo filled
+        "$0" cluster up --inventory "$2" --host host3"""
+    result = subprocess.run(["unshare", "--mount", "sh", "-c", script, program, directory, inventory.path],
+                            capture_output=True, text=True)
+    assert "filled" in result.stdout and (result.returncode == 0 or "No space left" in result.stderr), result
+    with known_bugs.check_promise():
+        assert result.returncode == 0, result.stderr

@@ -129,3 +129,19 @@ def test_node_on_a_former_directory_does_not_fence_the_running_one(make_cluster,
                description="the exit or the registration of the second process")
     assert read_incarnation() == incarnation
     assert error in former.read_log(name)
+
+
+def test_wrong_host_name_does_not_fence_the_running_scheduler(make_cluster):
+    """The second listen_address stands for 0.0.0.0 on another machine."""
+    inventory = Inventory(make_cluster, 196, backup_nodes=0, tape_copies=1)
+    inventory.entries = {0: FULL_HOST, 1: 'nodes = [{role = "buffer"}]', 2: 'nodes = [{role = "scheduler"}]'}
+    inventory.start_hosts()
+    query = "SELECT incarnation FROM nodes WHERE name = 'host2-scheduler'"
+    incarnation = inventory.hosts[0].query_catalog(query)
+    inventory.path.write_text(inventory.path.read_text().replace(
+        'directory = "host2"', f'directory = "host3"\nlisten_address = "{inventory.addresses[3]}"'))
+    inventory.start_host(2, check=False)
+    wait_until(lambda: not inventory.hosts[3].get_node("host2-scheduler", True)["pid"]
+               or inventory.hosts[0].query_catalog(query) != incarnation)
+    assert inventory.hosts[0].query_catalog(query) == incarnation
+    assert "is already running" in inventory.hosts[3].read_log("host2-scheduler")
