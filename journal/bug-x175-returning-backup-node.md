@@ -19,5 +19,19 @@ its next stream or base backup.
 current one. The outdated row still ended the count. An edit now relies on a listed node only while that streams. Test:
 `test_returning_backup_node_that_has_not_run_does_not_replace_the_current_one_after_two_edits`.
 
-**Still open.** An independent test of the fix, run by a model, found that a listed node with a base backup only in an earlier chain ends the count
-while it streams into a linked chain: `record_backup_inventory` does not know `is_current`. A restore then needs the dropped node's directory. No fix has been tried.
+**Third part.** Another independent test, run by a model, found that a listed node with a base backup only in an earlier chain ended the count
+while it streamed into a linked chain. A restore then needed the dropped node's directory. A review of all orders found four more: the listed node
+was paused with an active slot and lacked commits; the dropped node had no base backup, but had alone confirmed commits in a linked chain; a node
+ended the count before it had caught up, or before its base backup had its final name; and a new chain was linked to a node that no longer counted.
+
+**Cause.** The catalog inferred a current backup from rows and slots, which only the node itself knows.
+
+**Final fix.** It replaces both earlier ones. An edit ends no count, unless the list becomes empty. A listed node whose current chain has a published
+base backup calls `release_former_backup_nodes` at each poll. That ends the count only once the node's slot has all flushed WAL, under a lock that
+holds back confirmations. A chain is linked only to nodes that count.
+
+**Cost.** One connection and five short queries a second for each backup node, and a shared advisory lock for each confirmation. Answers wait
+once for the listed node's lag, at most about a second for each attempt. `up` waits up to 3 s for the count of a dropped node of its machine to end.
+
+**Tests.** The last four in `tests/system/test_backup_inventory.py`. The crash before the rename has no test of its own. Three earlier tests
+now wait for a base backup or for the end of the count.

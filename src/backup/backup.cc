@@ -121,6 +121,10 @@ class BackupNode {
     if (stream_pid_ == 0 || FTA_TRY(has_stream_stalled())) FTA_TRY(start_stream());
     if (attempt_.is_copied) FTA_TRY(publish_base());
     if (!is_confirming_ && FTA_TRY(try_make_restorable())) FTA_TRY(start_stream());
+    if (is_confirming_ && !list_bases(chain_).empty()) {
+      // The next poll repeats it, and the backup does not depend on it.
+      if (const Status status = session_->release_former_nodes(); !status) spdlog::debug("{}", status.error().message);
+    }
     return renew_base();
   }
 
@@ -170,12 +174,11 @@ class BackupNode {
     FTA_TRY(catalog::Membership::check_catalog(config, node_, kCatalogTimeoutS));
     FTA_TRY(check_confirmed_wal(config));
     const bool has_base = !find_newest_base(list_chains(node_.data_directory)).empty();
-    FTA_TRY(session_->record_base_backup(has_base || attempt_.publication_lsn, /*is_current=*/false));
+    FTA_TRY(session_->record_base_backup(has_base || attempt_.publication_lsn));
     FTA_TRY(select_chain());
     FTA_TRY(save_differing_segment(chain_, *session_));
     is_confirming_ = FTA_TRY(try_make_restorable());
     FTA_TRY(is_confirming_ ? session_->create_slot() : session_->drop_slot());
-    if (is_confirming_ && !list_bases(chain_).empty()) FTA_TRY(session_->record_base_backup(true, /*is_current=*/true));
     std::vector<std::string> arguments = {"--synchronous", "--no-loop", "--directory", chain_ / "wal"};
     if (is_confirming_) arguments.insert(arguments.end(), {"--slot", catalog_member::get_slot_name(node_)});
     stream_pid_ = FTA_TRY(start_client("pg_receivewal", arguments));
@@ -208,8 +211,8 @@ class BackupNode {
     }
     FTA_TRY(stop_children());
     // From another node's position, the chain can be linked even if that node is down.
-    const ServerPositions positions = FTA_TRY(session_->read_positions());
-    const int64_t lsn = positions.peer_lsn > 0 ? positions.peer_lsn : positions.flushed_lsn;
+    const int64_t peer_lsn = FTA_TRY(session_->read_peer_lsn());
+    const int64_t lsn = peer_lsn > 0 ? peer_lsn : FTA_TRY(session_->read_positions()).flushed_lsn;
     chain_ = FTA_TRY(create_chain(node_.data_directory, history.get_segment(get_last_segment_index(lsn))));
     return {};
   }
@@ -218,8 +221,7 @@ class BackupNode {
   Result<bool> try_make_restorable() {
     if (is_restorable(chain_)) return true;
     const std::vector<SegmentFile> files = list_segment_files(chain_ / "wal");
-    if (files.empty() || FTA_TRY(session_->read_positions()).peer_lsn < files.front().segment.get_start_lsn())
-      return false;
+    if (files.empty() || FTA_TRY(session_->read_peer_lsn()) < files.front().segment.get_start_lsn()) return false;
     FTA_TRY(mark_linked(chain_));
     return true;
   }
@@ -266,7 +268,7 @@ class BackupNode {
       const BaseRange range = FTA_TRY(read_base_range(chain_ / kUnpublishedBase));
       const std::vector<SegmentFile> files = list_segment_files(chain_ / "wal");
       if (files.empty() || files.back().segment.index < get_last_segment_index(range.end_lsn)) return {};
-      FTA_TRY(session_->record_base_backup(true, /*is_current=*/true));
+      FTA_TRY(session_->record_base_backup(true));
       attempt_.publication_lsn = FTA_TRY(session_->read_positions()).flushed_lsn;
     }
     if (FTA_TRY(session_->read_positions()).own_lsn < *attempt_.publication_lsn) return {};

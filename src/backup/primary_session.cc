@@ -45,16 +45,31 @@ Result<std::string> PrimarySession::run_query(const std::string& sql, const std:
   return connection_->execute_sql(sql, {parameter.c_str()}, make_abandon_check());
 }
 
-Status PrimarySession::record_base_backup(bool has_base, bool is_current) {
-  FTA_TRY(connect());
-  // The superuser must not run the catalog's functions, which their owner can replace.
-  const auto client =
-      FTA_TRY(catalog::Connection::open(catalog::make_client_parameters(config_, primary_.node), make_abandon_check()));
-  FTA_TRY(client->execute_sql("SELECT fta.record_base_backup($1, $2, $3)",
-                              {backup_node_.name.c_str(), has_base ? "t" : "f", is_current ? "t" : "f"},
-                              make_abandon_check()));
-  FTA_TRY(read_positions());  // The server has not restarted, so the commit was its own.
+Result<std::string> PrimarySession::run_client_query(const std::string& sql,
+                                                     const std::vector<const char*>& parameters) {
+  if (!client_connection_ || !client_connection_->is_reusable()) {
+    auto connection = FTA_TRY(
+        catalog::Connection::open(catalog::make_client_parameters(config_, primary_.node), make_abandon_check()));
+    FTA_TRY(read_positions());  // The server has not restarted, so the connection is to the same run.
+    client_connection_ = std::move(connection);
+  }
+  return client_connection_->execute_sql(sql, parameters, make_abandon_check());
+}
+
+Status PrimarySession::record_base_backup(bool has_base) {
+  FTA_TRY(run_client_query("SELECT fta.record_base_backup($1, $2)", {backup_node_.name.c_str(), has_base ? "t" : "f"}));
+  FTA_TRY(read_positions());  // A shutdown ends the wait for the quorum.
   return {};
+}
+
+Status PrimarySession::release_former_nodes() {
+  FTA_TRY(run_client_query("SELECT fta.release_former_backup_nodes($1)", {backup_node_.name.c_str()}));
+  return {};
+}
+
+Result<int64_t> PrimarySession::read_peer_lsn() {
+  return run_client_query("SELECT fta.get_peer_backup_lsn($1)", {backup_node_.name.c_str()})
+      .and_then(parse_json<int64_t>);
 }
 
 Result<TimelineHistory> PrimarySession::read_history() {
@@ -76,13 +91,10 @@ Result<std::string> PrimarySession::hash_segment_head(const Segment& segment, in
 }
 
 Result<ServerPositions> PrimarySession::read_positions() {
-  const std::string sql = fmt::format(R"sql(
+  const std::string sql = R"sql(
     SELECT json_build_object(
       'flushed_lsn', pg_current_wal_flush_lsn() - '0/0',
-      'own_lsn', (SELECT coalesce(max(flush_lsn) - '0/0', 0) FROM pg_stat_replication WHERE application_name = $1),
-      'peer_lsn', (SELECT coalesce(max(restart_lsn) - '0/0', 0) FROM pg_get_replication_slots()
-                   WHERE starts_with(slot_name, '{}') AND slot_name <> $1)))sql",
-                                      catalog_member::kBackupSlotPrefix);
+      'own_lsn', (SELECT coalesce(max(flush_lsn) - '0/0', 0) FROM pg_stat_replication WHERE application_name = $1)))sql";
   return run_query(sql, slot_name_).and_then(parse_json<ServerPositions>);
 }
 

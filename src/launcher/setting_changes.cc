@@ -179,11 +179,20 @@ Status stop_unlisted_backup_nodes(Host& host, const HostPlan& plan) {
   const catalog::RecordBackupInventory inventory = catalog::make_backup_inventory(plan.config);
   if (std::ranges::any_of(nodes, &NodeStatus::pid) && !inventory.node_names.empty()) {
     constexpr double kTimeoutS = 10;
-    const auto counted_names = catalog::Catalog(plan.config, {.waits_for_backup = false}).call(inventory, kTimeoutS);
-    std::erase_if(nodes, [&](const NodeStatus* node) {
+    constexpr double kReleaseTimeoutS = 3;  // A listed node with a current backup ends the count at its next poll.
+    constexpr double kPollIntervalS = 0.1;
+    catalog::Catalog catalog(plan.config, {.waits_for_backup = false});
+    auto counted_names = catalog.call(inventory, kTimeoutS);
+    const auto must_keep = [&](const NodeStatus* node) {
       const bool is_on_another_host = std::ranges::count(inventory.node_names, node->name) > 0;
       return !is_on_another_host && (!counted_names || std::ranges::count(*counted_names, node->name) > 0);
-    });
+    };
+    const double deadline_s = get_monotonic_s() + kReleaseTimeoutS;
+    while (counted_names && std::ranges::any_of(nodes, must_keep) && get_monotonic_s() < deadline_s) {
+      sleep_for(kPollIntervalS);
+      counted_names = catalog.call(inventory, kTimeoutS);
+    }
+    std::erase_if(nodes, must_keep);
   }
   return nodes.empty() ? Status() : host.stop_nodes(nodes);
 }

@@ -1,13 +1,15 @@
 """A workload whose acknowledged changes a restore must keep, and the steps of that restore."""
 
+import contextlib
 import itertools
 import os
 import shutil
+import signal
 import threading
 
 import requests
 
-from catalog_harness import MEMBERS
+from catalog_harness import MEMBERS, signal_processes
 from harness import wait_until
 
 
@@ -51,6 +53,23 @@ class Workload:
         assert {self.cluster.get(path).status_code for path in self.deleted_paths} == {404}
         self.cluster.wait_until_archived(list(self.contents))
         self.cluster.check_audit()
+
+
+@contextlib.contextmanager
+def block_base_backups(cluster):
+    """A base backup starts with a checkpoint."""
+    [pid] = signal_processes(cluster, [cluster.wait_for_leader("catalog")], "checkpointer", signal.SIGSTOP)
+    descriptor = os.pidfd_open(pid)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(descriptor, signal.SIGCONT)
+        os.close(descriptor)
+
+
+def wait_for_base_backup_start(cluster):
+    wait_until(lambda: cluster.query_catalog("SELECT 1 FROM pg_stat_progress_basebackup"), description="a base backup")
 
 
 def wait_for_all_backups(cluster):

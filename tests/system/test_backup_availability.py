@@ -4,14 +4,13 @@ import contextlib
 import json
 import os
 import shutil
-import signal
 
 import psycopg2
 import pytest
 import requests
 
-from backup_harness import Workload, destroy_catalog, restore_catalog
-from catalog_harness import MEMBERS, pause_replication, signal_processes
+from backup_harness import Workload, block_base_backups, destroy_catalog, restore_catalog, wait_for_base_backup_start
+from catalog_harness import MEMBERS, pause_replication
 from harness import wait_until
 
 
@@ -27,23 +26,6 @@ def switch_segment(cluster):
     """Completes a WAL segment without a commit, and returns its name."""
     return query_as_superuser(
         cluster, "SELECT pg_logical_emit_message(false, 'test', ''); SELECT pg_walfile_name(pg_switch_wal())")[0][0]
-
-
-@contextlib.contextmanager
-def block_base_backups(cluster):
-    """A base backup starts with a checkpoint."""
-    [pid] = signal_processes(cluster, [cluster.wait_for_leader("catalog")], "checkpointer", signal.SIGSTOP)
-    descriptor = os.pidfd_open(pid)
-    try:
-        yield
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            signal.pidfd_send_signal(descriptor, signal.SIGCONT)
-        os.close(descriptor)
-
-
-def wait_for_base_backup_start(cluster):
-    wait_until(lambda: cluster.query_catalog("SELECT 1 FROM pg_stat_progress_basebackup"), description="a base backup")
 
 
 def list_bases(cluster, name):

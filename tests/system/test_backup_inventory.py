@@ -5,6 +5,7 @@ import shutil
 import pytest
 import requests
 
+from backup_harness import block_base_backups, wait_for_base_backup_start
 from harness import wait_until
 from inventory_harness import FULL_HOST, Inventory
 
@@ -19,6 +20,41 @@ def inventory(make_cluster):
 def check_no_acknowledgement(host):
     with pytest.raises(requests.Timeout):
         host.put("/unacknowledged", b"content", timeout=2)
+
+
+def list_counted_nodes(inventory):
+    return sorted(name for name, in inventory.hosts[0].query_catalog("SELECT name FROM fta.counted_backup_nodes"))
+
+
+def publish_backup_nodes(inventory, *indexes):
+    inventory.entries = dict.fromkeys(range(3), FULL_HOST) | dict.fromkeys(indexes, BACKUP_HOST)
+    inventory.write_file()
+    expected_rows = [(f"host{index}-backup",) for index in indexes]
+    wait_until(lambda: inventory.start_host(0) and expected_rows == inventory.hosts[0].query_catalog(
+        "SELECT name FROM fta.listed_backup_nodes ORDER BY name"))
+
+
+def start_two_backup_hosts(inventory):
+    """Returns host 0, once host3-backup and host4-backup have a base backup."""
+    inventory.entries |= {3: BACKUP_HOST, 4: BACKUP_HOST}
+    inventory.start_hosts()
+    inventory.start_host(3, "--wait")  # Only this waits for its base backup.
+    return inventory.hosts[0]
+
+
+def break_chain(inventory, index):
+    """Stops the host, whose backup node then keeps its base backup but needs a new chain. Returns its directory."""
+    inventory.hosts[index].down()
+    directory = inventory.hosts[index].get_data_directory(f"host{index}-backup")
+    for path in directory.glob("chain-*/wal/*"):
+        path.unlink()
+    return directory
+
+
+def block_primary_base_backups(inventory):
+    index = wait_until(lambda: [index for index in range(3)
+                                if inventory.hosts[index].get_node(f"host{index}-catalog", True)["is_leader"]])[0]
+    return block_base_backups(inventory.hosts[index])
 
 
 def test_only_backup_node_is_synchronous_and_can_be_added_to_a_running_cluster(inventory):
@@ -71,6 +107,7 @@ def test_backup_node_of_a_dropped_host_confirms_nothing(inventory):
     inventory.start_hosts()
     del inventory.entries[4]
     inventory.start_hosts()
+    wait_until(lambda: list_counted_nodes(inventory) == ["host3-backup"])
     assert inventory.hosts[4].get_node("host4-backup", True)["pid"]
     inventory.hosts[3].down()
     check_no_acknowledgement(inventory.hosts[0])
@@ -84,6 +121,7 @@ def test_up_stops_a_backup_node_that_another_host_has_taken_over(inventory):
             "SELECT slot_name FROM pg_replication_slots WHERE active AND slot_name ~ '^fta_backup_' ORDER BY 1")
 
     inventory.start_hosts()
+    inventory.start_host(0, "--wait")  # Only this waits for its base backup.
     inventory.entries[3] = 'nodes = [{role = "buffer"}]'
     inventory.start_hosts()
     wait_until(lambda: list_streams() == [("fta_backup_host0_backup",), ("fta_backup_host3_backup",)], 20)
@@ -102,6 +140,7 @@ def test_dropped_backup_node_counts_until_a_listed_one_has_a_base_backup(invento
     check_no_acknowledgement(host)
     host.run_fta("cluster", "resume", "host0-backup")
     inventory.start_host(3, "--wait")
+    wait_until(lambda: list_counted_nodes(inventory) == ["host3-backup"])
     inventory.hosts[3].kill("host3-backup")
     check_no_acknowledgement(host)
     inventory.start_host(0)
@@ -155,42 +194,80 @@ def test_base_backup_from_before_a_node_was_dropped_does_not_replace_the_current
         inventory.write_file()
         inventory.start_host(0)
 
-    def list_counted_nodes():
-        return [name for name, in host.query_catalog("SELECT name FROM fta.counted_backup_nodes ORDER BY name")]
-
     inventory.entries[3] = BACKUP_HOST
     inventory.start_hosts()
     host = inventory.hosts[0]
     move_backup_node(4)
     inventory.start_host(4, "--wait")
-    wait_until(lambda: list_counted_nodes() == ["host4-backup"])
+    wait_until(lambda: list_counted_nodes(inventory) == ["host4-backup"])
     inventory.hosts[3].down()
     move_backup_node(3)
-    assert list_counted_nodes() == ["host3-backup", "host4-backup"]
+    assert list_counted_nodes(inventory) == ["host3-backup", "host4-backup"]
     host.write_file("/file", b"content")
     inventory.start_host(3, "--wait")
-    wait_until(lambda: list_counted_nodes() == ["host3-backup"])
+    wait_until(lambda: list_counted_nodes(inventory) == ["host3-backup"])
     host.write_file("/second", b"content")
 
 
 def test_returning_backup_node_that_has_not_run_does_not_replace_the_current_one_after_two_edits(inventory):
-    def list_counted_nodes():
-        return [name for name, in inventory.hosts[0].query_catalog("SELECT name FROM fta.counted_backup_nodes")]
-
-    def publish_backup_nodes(*indexes):
-        inventory.entries = dict.fromkeys(range(3), FULL_HOST) | dict.fromkeys(indexes, BACKUP_HOST)
-        inventory.write_file()
-        expected_rows = [(f"host{index}-backup",) for index in indexes]
-        wait_until(lambda: inventory.start_host(0) and expected_rows == inventory.hosts[0].query_catalog(
-            "SELECT name FROM fta.listed_backup_nodes ORDER BY name"))
-
-    inventory.entries |= {3: BACKUP_HOST, 4: BACKUP_HOST}
-    inventory.start_hosts()
-    inventory.start_host(3, "--wait")  # Only this waits for its base backup.
+    start_two_backup_hosts(inventory)
     inventory.hosts[3].down()
     for indexes in ([4], [3, 4], [3]):
-        publish_backup_nodes(*indexes)
-    assert "host4-backup" in list_counted_nodes()
+        publish_backup_nodes(inventory, *indexes)
+    assert "host4-backup" in list_counted_nodes(inventory)
     inventory.hosts[0].write_file("/file", b"content")
     inventory.start_host(3, "--wait")
-    wait_until(lambda: list_counted_nodes() == ["host3-backup"])
+    wait_until(lambda: list_counted_nodes(inventory) == ["host3-backup"])
+
+
+def test_dropped_backup_node_counts_while_the_listed_one_streams_into_a_chain_without_a_base_backup(inventory):
+    host = start_two_backup_hosts(inventory)
+    directory = break_chain(inventory, 3)
+    with block_primary_base_backups(inventory):
+        inventory.start_host(3)
+        wait_until(lambda: host.query_catalog(
+            "SELECT 1 FROM pg_replication_slots WHERE active AND slot_name = 'fta_backup_host3_backup'"))
+        publish_backup_nodes(inventory, 3)
+        host.write_file("/file", b"content")
+        assert list_counted_nodes(inventory) == ["host3-backup", "host4-backup"]
+    wait_until(lambda: list_counted_nodes(inventory) == ["host3-backup"])
+    assert len(list(directory.glob("chain-*/base-*"))) == 2
+
+
+def test_dropped_backup_node_counts_until_the_listed_one_has_its_commits(inventory):
+    host = start_two_backup_hosts(inventory)
+    inventory.hosts[3].run_fta("cluster", "pause", "host3-backup")  # Its slot stays active.
+    host.write_file("/before", b"content")
+    publish_backup_nodes(inventory, 3)
+    assert list_counted_nodes(inventory) == ["host3-backup", "host4-backup"]
+    host.write_file("/after", b"content")
+    inventory.hosts[3].run_fta("cluster", "resume", "host3-backup")
+    wait_until(lambda: list_counted_nodes(inventory) == ["host3-backup"])
+
+
+def test_dropped_backup_node_without_a_base_backup_counts_if_it_has_confirmed_commits(inventory):
+    inventory.entries[3] = BACKUP_HOST
+    inventory.start_hosts()
+    host = inventory.hosts[0]
+    host.write_file("/before", b"content")
+    with block_primary_base_backups(inventory):
+        publish_backup_nodes(inventory, 3, 4)
+        inventory.start_host(4)
+        inventory.hosts[3].down()
+        host.write_file("/linked", b"content")  # Only the linked chain of host4-backup has it.
+        publish_backup_nodes(inventory, 3)
+        assert list_counted_nodes(inventory) == ["host3-backup", "host4-backup"]
+        inventory.start_host(3)
+        wait_until(lambda: list_counted_nodes(inventory) == ["host3-backup"])
+
+
+def test_new_chain_is_not_linked_to_a_backup_node_that_no_longer_counts(inventory):
+    host = start_two_backup_hosts(inventory)
+    publish_backup_nodes(inventory, 3)
+    wait_until(lambda: list_counted_nodes(inventory) == ["host3-backup"])
+    break_chain(inventory, 3)
+    with block_primary_base_backups(inventory):
+        inventory.start_host(3)
+        wait_for_base_backup_start(host)
+        check_no_acknowledgement(host)
+    host.write_file("/file", b"content")
