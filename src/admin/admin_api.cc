@@ -15,9 +15,11 @@
 #include "common/api.h"
 #include "common/clock.h"
 #include "common/path.h"
+#include "common/random.h"
 #include "common/strict_json.h"
 #include "http/cancellation.h"
 #include "node/request_identity.h"
+#include "node/restriction_records.h"
 #include "node/visible_entry.h"
 
 namespace fta::admin {
@@ -139,6 +141,24 @@ Result<json::value> call_operation(const node::NodeContext& context, const Opera
   }
 }
 
+// Stores what a committed `operation` has restricted or lifted, if anything.
+template <class Operation>
+Status record_restrictions(const node::NodeContext& context, const Operation& operation, const json::value& response) {
+  node::RestrictionRecord record{context.get_catalog().get_position()};
+  if constexpr (std::same_as<Operation, catalog::RevokeTokens>) {
+    record.added.revocations = {FTA_TRY(from_json<auth::Revocation>(response))};
+  } else if constexpr (std::same_as<Operation, catalog::RemoveRevocation>) {
+    record.lifted.revocations = {{operation.kind, operation.name}};
+  } else if constexpr (std::same_as<Operation, catalog::SetDirectoryProtected>) {
+    (operation.is_protected ? record.added : record.lifted).protected_paths = {operation.path};
+  } else if constexpr (std::same_as<Operation, catalog::SetTapesDisabled>) {
+    (operation.is_disabled ? record.added : record.lifted).disabled_tapes = operation.names;
+  } else {
+    return {};
+  }
+  return node::store_restriction_record(context.cluster_directory, generate_random_id(), record);
+}
+
 template <class... Operations>
 void add_operator_routes(const node::NodeContext& context, Effect effect) {
   const auto add_route = [&]<class Operation>(std::type_identity<Operation>) {
@@ -151,6 +171,10 @@ void add_operator_routes(const node::NodeContext& context, Effect effect) {
       if (effect == Effect::change) {
         spdlog::info("operator call: user={:?} function={} request={}", principal.subject, Operation::kFunction,
                      format_json(operation));
+        // The change has taken effect, so a full disk must not report it as failed.
+        if (const Status status = record_restrictions(context, operation, response); !status) {
+          spdlog::error("only the catalog records this {}: {}", Operation::kFunction, status.error().message);
+        }
       }
       if constexpr (std::same_as<Operation, catalog::SetTapesDisabled>) {
         if (operation.is_disabled) {

@@ -3,9 +3,12 @@
 #include "auth/stored_revocation_version.h"
 #include "backup/backup_directory.h"
 #include "buffer/replica_store.h"
+#include "catalog/catalog.h"
+#include "catalog/revocation_operations.h"
 #include "catalog_member/postgresql.h"
 #include "disk/admission.h"
 #include "launcher/host.h"
+#include "launcher/restriction_acceptance.h"
 #include "launcher/tape_acceptance.h"
 
 namespace fta::launcher {
@@ -37,6 +40,7 @@ class Acceptance {
     // The data of an unmounted disk would escape the quarantine, and another owner's must not be changed. The copies
     // that a replaced or superseded disk lacks would count as lost.
     for (const disk::Disk& disk : host_.list_disks()) FTA_TRY(check_disk(disk));
+    FTA_TRY(wait_for_term());
     int64_t seen_incarnation = 0;
     for (const NodeStatus& node : host_.get_status().nodes) {
       if (node.role == Role::buffer) FTA_TRY(quarantine_replicas(node));
@@ -66,6 +70,7 @@ class Acceptance {
       const LibraryConfig& library = *std::ranges::find(config.libraries, disk.owner.name, &LibraryConfig::name);
       FTA_TRY(accept_library(config, library, connection_, quarantine_));
     }
+    FTA_TRY(repeat_lost_restrictions(host_.get_directory(), connection_, quarantine_.is_dry_run));
     if (quarantine_.is_dry_run) return {};
     // Until here, the nodes would halt again.
     for (const NodeStatus& node : host_.get_status().nodes) FTA_TRY(remove_file(get_state_path(node)));
@@ -74,6 +79,13 @@ class Acceptance {
 
  private:
   static fs::path get_state_path(const NodeStatus& node) { return fs::path(node.data_directory) / "node.json"; }
+
+  // A primary migrates the schema and records where the older history ends before it answers a call, even a halted one.
+  Status wait_for_term() const {
+    const auto answer = catalog::Catalog(host_.get_config(), {.waits_for_backup = false})
+                            .call(catalog::ListRevocations{}, kHaltQueryTimeoutS);
+    return answer || answer.error().code == ErrorCode::halted ? Status() : tl::unexpected(answer.error());
+  }
 
   Status check_disk(const disk::Disk& disk) const {
     const std::string row = FTA_TRY(run_query(

@@ -3,6 +3,7 @@
 
 #include <prometheus/registry.h>
 
+#include <filesystem>
 #include <functional>
 
 #include "auth/token_authority.h"
@@ -25,6 +26,7 @@ struct NodeContext {
   const auth::TokenAuthority& tokens;
   prometheus::Registry& metrics;
   Credentials& credentials;
+  std::filesystem::path cluster_directory;
 
   catalog::Catalog& get_catalog() const { return membership.get_catalog(); }
 

@@ -43,6 +43,11 @@ Status Credentials::refresh_revocations(catalog::Membership& membership, double 
       membership.get_catalog().call(catalog::ListRevocations{}, called_at_s + settings_.catalog_wait_s - started_at_s));
   tokens_.set_revocations(revocations);
   if (!revocations.empty()) max_listed_version_ = std::ranges::max(revocations, {}, &auth::Revocation::version).version;
+  if (version != revocations_version_) {
+    const std::lock_guard record_lock(record_mutex_);
+    loaded_record_ = std::make_shared<RestrictionRecord>(
+        RestrictionRecord{membership.get_catalog().get_position(), {.revocations = revocations}});
+  }
   revocations_version_ = version;
   load_started_at_s_ = started_at_s;
   return {};
@@ -53,6 +58,16 @@ Status Credentials::store_revocation_version(const std::filesystem::path& cluste
   if (version == stored_version_) return {};
   FTA_TRY(auth::store_revocation_version(cluster_directory, node_name_, version));
   stored_version_ = version;
+  return {};
+}
+
+Status Credentials::store_revocations(const std::filesystem::path& cluster_directory) {
+  std::unique_lock lock(record_mutex_);
+  const auto record = loaded_record_;
+  lock.unlock();
+  if (record == stored_record_) return {};
+  FTA_TRY(store_restriction_record(cluster_directory, "node-" + node_name_, *record));
+  stored_record_ = record;
   return {};
 }
 

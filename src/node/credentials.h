@@ -6,6 +6,7 @@
 #include "auth/token_authority.h"
 #include "catalog/membership.h"
 #include "http/client.h"
+#include "node/restriction_records.h"
 
 namespace fta::node {
 
@@ -22,6 +23,8 @@ class Credentials {
   Status refresh_revocations(catalog::Membership& membership, double max_age_s = HUGE_VAL);
   // See auth/stored_revocation_version.h. For one thread.
   Status store_revocation_version(const std::filesystem::path& cluster_directory);
+  // Stores the list, if it has changed, as a RestrictionRecord. For one thread.
+  Status store_revocations(const std::filesystem::path& cluster_directory);
 
  private:
   const std::string node_name_;
@@ -33,6 +36,9 @@ class Credentials {
   std::atomic<int64_t> revocations_version_ = 0;
   std::atomic<int64_t> max_listed_version_ = 0;
   int64_t stored_version_ = 0;
+  std::mutex record_mutex_;
+  std::shared_ptr<const RestrictionRecord> loaded_record_;  // Null while the list has always been empty.
+  std::shared_ptr<const RestrictionRecord> stored_record_;
   std::atomic<double> load_started_at_s_ = -HUGE_VAL;  // Of the last successful load.
 };
 

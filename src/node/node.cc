@@ -95,11 +95,13 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
   };
   FTA_TRY(catalog::retry_while_unavailable(refresh_revocations));
   const Settings& settings = node->config_.settings;
-  const auto store_version = [&self = *node, cluster_directory = log_directory.parent_path()] {
+  const std::filesystem::path cluster_directory = log_directory.parent_path();
+  const auto store_revocations = [&self = *node, cluster_directory]() -> Status {
+    FTA_TRY(self.credentials_->store_revocations(cluster_directory));
     return self.credentials_->store_revocation_version(cluster_directory);
   };
   node->revocation_follower_ = run_periodically(settings.heartbeat_interval_s, [=](const std::stop_token&) {
-    const Status status = refresh_revocations().and_then(store_version);
+    const Status status = refresh_revocations().and_then(store_revocations);
     if (!status) spdlog::warn("loading the revocations will be repeated: {}", status.error().message);
   });
   const int64_t anonymous_bytes = settings.access_log_max_bytes / kAnonymousLogDivisor;
@@ -107,7 +109,8 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
   node->access_log_.emplace(log_prefix + ".jsonl", settings.access_log_max_bytes - anonymous_bytes);
   node->anonymous_log_.emplace(log_prefix + ".anonymous.jsonl", anonymous_bytes);
   node->context_.emplace(NodeContext{node->config_, node->node_config_, *node->membership_, node->router_,
-                                     node->client_, *node->tokens_, node->metrics_, *node->credentials_});
+                                     node->client_, *node->tokens_, node->metrics_, *node->credentials_,
+                                     cluster_directory});
   add_monitoring_routes(node->get_context());
   return node;
 }

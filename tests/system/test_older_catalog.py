@@ -26,18 +26,24 @@ def end_backup(cluster):
     cluster.kill("backup-0")
 
 
-def restore_backup(cluster):
+def restore_backup(cluster, directory=None):
     cluster.down()
     shutil.rmtree(cluster.get_data_directory("catalog-0") / "postgresql")
-    cluster.run_fta("cluster", "restore-catalog", "catalog-0", "--from", cluster.get_data_directory("backup-0"))
+    cluster.run_fta("cluster", "restore-catalog", "catalog-0", "--from",
+                    directory or cluster.get_data_directory("backup-0"))
     cluster.up("--catalog-only")
 
 
-def accept_backup(cluster):
-    restore_backup(cluster)
+def accept_backup(cluster, directory=None):
+    restore_backup(cluster, directory)
     for _ in range(2):  # As after an interruption.
         cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
     cluster.up()
+
+
+def enable_tapes(cluster):
+    """The acceptance keeps the tapes disabled with which a test has steered the lost writes."""
+    cluster.run_fta("tape", "enable", *(tape["name"] for tape in cluster.run_fta_json("tape", "ls")))
 
 
 def list_tapes(cluster, content):
@@ -83,6 +89,7 @@ def test_files_that_were_archived_and_evicted_later_stay(cluster, has_new_tapes)
     cluster.evict([*contents, *write_files(cluster, "/newer")])
     wait_until(lambda: not list(cluster.directory.glob("buffer-*/replicas/*/*")), description="the unlinks")
     accept_backup(cluster)
+    enable_tapes(cluster)
     cluster.run_fta("drive", "up", "--all")
     check_files(cluster, contents)
 
@@ -168,7 +175,8 @@ def test_acceptance_ends_the_halt_if_a_newer_cartridge_has_only_its_memory(clust
     for name in list_tapes(cluster, newer["/newer/0"]):  # As after an interruption that follows the move.
         next(cluster.directory.glob(f"library-*/{name}.tape")).unlink()
     cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog")
-    cluster.up().wait_until_archived(list(contents))
+    enable_tapes(cluster.up())
+    cluster.wait_until_archived(list(contents))
     check_files(cluster, contents)
 
 

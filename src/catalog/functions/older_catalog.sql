@@ -110,3 +110,12 @@ BEGIN
   WHERE tape_id = id;
   PERFORM reconcile_files(erased_ids), start_sweep(id);
 END $$;
+
+-- Records `lost`, a row of revocations, unless the catalog has a later revocation of the same name.
+CREATE FUNCTION restore_revocation(lost jsonb) RETURNS void LANGUAGE plpgsql SET search_path = fta, public AS $$
+DECLARE revocation revocations := jsonb_populate_record(NULL::revocations, lost);
+BEGIN
+  UPDATE cluster SET revocations_version = greatest(revocations_version, revocation.version) + 1;
+  DELETE FROM revocations WHERE kind = revocation.kind AND name = revocation.name AND version < revocation.version;
+  INSERT INTO revocations SELECT revocation.* ON CONFLICT DO NOTHING;
+END $$;
