@@ -63,6 +63,19 @@ def test_recall_fails_if_its_only_tape_does_not_pass_the_checks(catalog, is_fore
     assert catalog.get_stage_states(request_id) == {"/f": "failed"}
 
 
+def test_recall_from_an_unloadable_tape_fails_after_a_backward_clock_step(catalog):
+    create_evicted_file(catalog)
+    set_disabled(catalog, ["L1-000001"])
+    request_id = catalog.stage("/f")
+    catalog.query("UPDATE recall_jobs SET created_at_s = created_at_s + 86400")  # What a step of one day leaves.
+    states = []
+    for _ in range(4):
+        fail_mount(catalog, catalog.mount(1, "read"), is_check_failure=True)
+        catalog.maintain()
+        states.append(catalog.get_stage_states(request_id)["/f"])
+    assert [state == "failed" for state in states] == [False, False, False, True]
+
+
 def test_reroute_passes_jobs_that_cannot_move(catalog):
     definition = catalog.get_value("SELECT pg_get_functiondef('reroute_recalls'::regproc)")
     assert ":= 2000;" in definition

@@ -125,14 +125,15 @@ SELECT tape_id, failed_at_s FROM tapes
 WHERE failed_at_s IS NOT NULL AND failed_load_count >= get_failing_mount_count() AND NOT is_foreign
 UNION ALL SELECT tape_id, 'infinity' FROM tapes WHERE is_foreign;
 
--- True if each healthy copy is on a disabled tape, or on an unloadable one that was tried after the job was queued.
+-- True if each healthy copy is on a disabled tape, or on an unloadable one that was tried after the job was queued. A
+-- job that lies in the future precedes a backward clock step, and so every attempt since.
 CREATE FUNCTION has_no_loadable_copy(job recall_jobs) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN NOT EXISTS (
     SELECT FROM tape_copies WHERE file_id = job.file_id AND (is_healthy OR bypass_index(tape_id) = job.tape_id)
     AND NOT (SELECT is_disabled FROM tapes WHERE tape_id = tape_copies.tape_id)
-    AND (SELECT bypass_index(failed_at_s) > job.created_at_s FROM unloadable_tapes
-         WHERE tape_id = tape_copies.tape_id) IS NOT TRUE);
+    AND (SELECT bypass_index(failed_at_s) > job.created_at_s OR job.created_at_s > date_part('epoch', clock_timestamp())
+         FROM unloadable_tapes WHERE tape_id = tape_copies.tape_id) IS NOT TRUE);
 END $$;
 
 CREATE FUNCTION fail_unloadable_recalls(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
