@@ -195,6 +195,18 @@ def test_claim_keeps_a_dataset_together_and_is_repeatable(catalog):
     assert (len(claim["jobs"]), claim["is_tape_full"]) == (1, True)
 
 
+@pytest.mark.parametrize("has_later_claim", [False, True])
+def test_late_attempt_of_a_claim_hides_no_job_from_its_mount(catalog, has_later_claim):
+    mount = catalog.mount(1, "write")
+    claim_id = catalog.generate_id()
+    assert catalog.claim(mount, claim_id=claim_id)["jobs"] == []  # The repeat, whose answer the mount gets.
+    if has_later_claim:
+        assert catalog.claim(mount)["jobs"] == []
+    catalog.put("/file")
+    catalog.claim(mount, claim_id=claim_id)  # The abandoned attempt.
+    assert [job["path"] for job in catalog.claim(mount)["jobs"]] == ["/file"]
+
+
 def test_claim_leaves_a_dataset_to_its_tape_only_while_drives_are_spare(catalog):
     def claim_paths(mount, **overrides):
         claim = catalog.claim(mount, **({"min_bytes": 0, "max_bypass_s": 1000} | overrides))

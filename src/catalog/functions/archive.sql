@@ -143,15 +143,19 @@ DECLARE
   repair_space_bytes float8;
 BEGIN
   IF mount.mount_id IS NULL THEN RETURN make_fenced_error('mount')::json; END IF;
-  -- A repeat waits for the first attempt, and then only returns its jobs.
-  PERFORM pg_advisory_xact_lock(claim);
+  -- A repeat waits for the first attempt, and then only returns its jobs, even if there are none. The mount would never
+  -- learn of the jobs that an abandoned attempt claims after its repeat.
+  INSERT INTO tape_datasets VALUES (mount.tape_id, '{}', mount.mount_id, claim) ON CONFLICT (tape_id) DO UPDATE
+  SET last_mount_id = mount.mount_id, last_claim_id = claim
+  WHERE tape_datasets.last_mount_id IS DISTINCT FROM mount.mount_id OR tape_datasets.last_claim_id < claim;
+  is_complete := NOT FOUND;
   SELECT ARRAY(SELECT file_id FROM archive_jobs WHERE mount_id = mount.mount_id AND claim_id = claim), pool_id,
          capacity_bytes - get_label_bytes(),
          (SELECT has_spare_drives FROM libraries WHERE library_id = tapes.library_id),
          coalesce((SELECT dataset_ids FROM tape_datasets WHERE tape_id = mount.tape_id), '{}')
   INTO claimed_ids, pool, blank_bytes, may_wait, stored_dataset_ids FROM tapes WHERE tape_id = mount.tape_id;
   own_dataset_ids := stored_dataset_ids;
-  is_complete := claimed_ids <> '{}';
+  is_complete := is_complete OR claimed_ids <> '{}';
   IF is_complete THEN
     claimed_paths := ARRAY(SELECT get_header_path(id, get_path(id)) FROM unnest(claimed_ids) id);
   END IF;
@@ -226,8 +230,7 @@ BEGIN
     is_complete := is_complete OR claimed_bytes >= greatest((request->'min_bytes')::bigint, 1);
   END LOOP;
   IF own_dataset_ids <> stored_dataset_ids THEN
-    INSERT INTO tape_datasets VALUES (mount.tape_id, own_dataset_ids) ON CONFLICT (tape_id) DO UPDATE
-    SET dataset_ids = own_dataset_ids;
+    UPDATE tape_datasets SET dataset_ids = own_dataset_ids WHERE tape_id = mount.tape_id;
   END IF;
   RETURN json_build_object('is_tape_full', is_tape_full, 'is_waiting', is_waiting, 'is_batch', is_batch,
                            'jobs', describe_claimed_jobs(claimed_ids, claimed_paths, pool));
