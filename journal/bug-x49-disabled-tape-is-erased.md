@@ -30,3 +30,7 @@ a model, paused the server and ran `fta node remove`: the command succeeded, and
 event shows that the process is gone. The cartridge's lock does, so the command now asks a live server of the library whether
 it is free. Cost: with an unconfirmed permit, the command fails while no server of the library is up, although the tape is
 disabled. The test is `test_permit_of_a_removed_tape_server_ends_only_with_its_process`.
+
+**A wrong warning.** A review by a model suspected that the command can report an erase that had ended long before. It did if that erase
+ended while a `tape enable` was committing: the enable missed the permit, and the erase still saw a disabled tape. A disable of an enabled
+tape now removes its ended permits. The test is `test_erase_that_ends_during_an_enable_is_not_reported_to_the_next_disable`.

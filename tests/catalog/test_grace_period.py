@@ -71,6 +71,21 @@ def test_disabling_a_tape_fences_its_mount(catalog, kind, has_begun):
     assert catalog.call("begin_mount", mount_id=mount_id).get("error_code") == "fenced"
 
 
+def test_erase_that_ends_during_an_enable_is_not_reported_to_the_next_disable(catalog):
+    archive_and_delete(catalog)
+    names = ["L0-000001"]
+    mount_id = order_mount(catalog, "erase", generation=2, grace_period_s=0)
+    catalog.require("begin_mount", mount_id=mount_id, will_erase=True)
+    catalog.require("set_tapes_disabled", names=names, is_disabled=True)
+    operator = catalog.open_session()
+    operator.query("BEGIN")
+    operator.require("set_tapes_disabled", names=names, is_disabled=False)
+    catalog.require("finish_erase", mount_id=mount_id)
+    operator.query("COMMIT")
+    catalog.require("set_tapes_disabled", names=names, is_disabled=True)
+    assert catalog.require("list_erase_permits", names=names) == []
+
+
 @pytest.mark.parametrize("write_offset_s, expiry_offset_s", [(0, 10**6), (-10**6, 0), (10**6, 0)])
 def test_records_expire_by_service_time(catalog, write_offset_s, expiry_offset_s):
     def list_retained_tables():

@@ -41,8 +41,11 @@ DECLARE
 BEGIN
   IF check_tape_names(names) IS NOT NULL THEN RETURN check_tape_names(names); END IF;
   PERFORM lock_tapes(tape_ids);
+  -- Such a permit ended before this call, and belongs to an earlier disable.
+  DELETE FROM erase_permits
+  WHERE tape_id = ANY (tape_ids) AND has_ended
+        AND NOT (SELECT is_disabled FROM tapes WHERE tape_id = erase_permits.tape_id);
   UPDATE tapes SET is_disabled = (request->'is_disabled')::boolean, retry_at_s = NULL WHERE tape_id = ANY (tape_ids);
-  DELETE FROM erase_permits WHERE tape_id = ANY (tape_ids) AND has_ended AND NOT (request->'is_disabled')::boolean;
   RETURN make_item_count(cardinality(tape_ids));
 END $$;
 

@@ -9,7 +9,7 @@ BEGIN
   ON CONFLICT DO NOTHING;
 END $$;
 
--- The permit of a disabled tape stays until `tape enable`, for the answer to `tape disable` and its repeats.
+-- The permit of a disabled tape stays, for the answer to `tape disable` and its repeats.
 CREATE FUNCTION finish_erase(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE id bigint := request->>'mount_id';
 BEGIN
