@@ -12,6 +12,8 @@ omit it.
 
 **Fix.** The GET of these two clients waits for a queued recall, for up to an hour. Against the stub, both waited 330 s for a
 response head and completed. Each waiting read holds a connection. `gfal-copy` has its own timeout, 1,800 s by default.
+A review, run by a model, found that `deploy/haproxy.cfg` would close such a connection after 10 minutes. Its timeouts are now 65 minutes;
+`test_proxy_outlasts_a_read_that_waits_for_its_recall` compares the settings, and the wait itself was not run through the proxy.
 
 These alternatives were run against the stub and rejected:
 

@@ -24,3 +24,11 @@ def test_gateway_without_a_catalog_fails_the_health_check_but_stays_a_fallback(c
                             f"Authorization: Bearer {cluster.admin_token}", "http://localhost/metrics"], check=True)
         finally:
             proxy.terminate()
+
+
+def test_proxy_outlasts_a_read_that_waits_for_its_recall():
+    source = (REPOSITORY_DIRECTORY / "src/gateway/get_file.cc").read_text()
+    max_wait_s = int(re.search(r"kMaxWaitS = (\d+)", source)[1])
+    timeouts_min = re.findall(r"timeout (?:client|server) (\d+)m\n",
+                              (REPOSITORY_DIRECTORY / "deploy/haproxy.cfg").read_text())
+    assert len(timeouts_min) == 2 and all(60 * int(timeout_min) > max_wait_s for timeout_min in timeouts_min)
