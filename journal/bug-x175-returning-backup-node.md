@@ -35,3 +35,5 @@ once for the listed node's lag, at most about a second for each attempt. `up` wa
 
 **Tests.** The last four in `tests/system/test_backup_inventory.py`. The crash before the rename has no test of its own. Three earlier tests
 now wait for a base backup or for the end of the count.
+
+An independent black-box test of the operator's tools, run by a model, also found the case of the paused node. Its script passes with the final fix.
