@@ -315,13 +315,13 @@ Status LocalReplicas::record_disk_status(Status status) {
   return disk_status_ = status;
 }
 
-bool LocalReplicas::sync_test_write() {
-  const auto write_block = [&] { return hang_detector.watch_operation([&] { return store.probe_disk(); }); };
+bool LocalReplicas::sync_test_write(bool reads_back) {
+  const auto write_block = [&] { return hang_detector.watch_operation([&] { return store.probe_disk(reads_back); }); };
   return record_disk_status(syncs.measure_operation(write_block)).has_value();
 }
 
 void LocalReplicas::probe_disk() {
-  if (get_disk_status() || !sync_test_write()) return;
+  if (get_disk_status() || !sync_test_write(/*reads_back=*/true)) return;
   spdlog::info("the disk accepts writes again");
   const std::lock_guard lock(mutex_);
   disk_status_ = {};

@@ -58,14 +58,14 @@ class LocalReplicas {
   // Fails with `unavailable` while the disk hangs, as open_sink and open_reader then do.
   Status check_not_hung() const;
 
-  // The error of a failed write refuses new reservations until probe_disk succeeds.
+  // The error of a failed write, or of the read of a test write, refuses new reservations until probe_disk succeeds.
   Status get_disk_status() const;
   void probe_disk();
 
   // Returns once there is a suspect or the disk has failed, or after a stop request.
   void wait_for_fault(const std::stop_token& stop);
-  // Adds one test write to `syncs`. Returns false if it fails.
-  bool sync_test_write();
+  // Adds one test write to `syncs`. Returns false if it fails, or with `reads_back` if its read does.
+  bool sync_test_write(bool reads_back = false);
 
   ReplicaStore store;
   ReplicaTable table;

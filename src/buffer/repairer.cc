@@ -117,6 +117,8 @@ Status Repairer::check_suspect(const ReplicaRecord& replica, const std::stop_tok
     verification = verify_replica(replica, INFINITY, stop);
     if (is_resolved()) return {};
   }
+  // A disk that fails every read must refuse the replacement, which the report causes.
+  local_.sync_test_write(/*reads_back=*/true);
   FTA_FAULT_POINT("repair.before_report");
   const ReplicaKey key{replica.replica_id, replica.file_id};
   const Incarnation incarnation = context_.membership.get_incarnation();

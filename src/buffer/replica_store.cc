@@ -194,17 +194,25 @@ Result<std::vector<StoredReplica>> ReplicaStore::list_shard(int shard_index) con
   return replicas;
 }
 
-// Not every file system has O_TMPFILE. Concurrent calls can share a file, which does not disturb a test.
+// Not every file system has O_TMPFILE. The lock keeps concurrent calls from sharing a file.
 Result<File> ReplicaStore::create_unnamed_file() const {
+  const std::lock_guard lock(probe_mutex_);
   File file = FTA_TRY(File::open(directory_ / "probe", O_RDWR | O_CREAT));
   FTA_TRY(remove_file(file.get_path()));
   return file;
 }
 
-Status ReplicaStore::probe_disk() const {
+Status ReplicaStore::probe_disk(bool reads_back) const {
   const File file = FTA_TRY(create_unnamed_file());
-  FTA_TRY(file.write_at(0, std::string(kBlockBytes, '\xff')));
-  return file.sync();
+  const std::string block(kBlockBytes, '\xff');
+  FTA_TRY(file.write_at(0, block));
+  FTA_TRY(file.sync());
+  if (!reads_back) return {};
+  ::posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  std::string read_block(kBlockBytes, '\0');
+  FTA_TRY(file.read_at(0, read_block));
+  if (read_block == block) return {};
+  return make_error(ErrorCode::io_error, "{} returns other bytes than were written", file.get_path());
 }
 
 std::optional<int64_t> ReplicaStore::read_free_bytes() const {

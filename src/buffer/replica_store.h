@@ -65,8 +65,8 @@ class ReplicaStore {
   // For tests of the disk. It is open for reading and writing, and its space is freed when it closes.
   Result<File> create_unnamed_file() const;
 
-  // Writes, syncs and unlinks one block, to test the disk.
-  Status probe_disk() const;
+  // Writes, syncs and unlinks one block, to test the disk. With `reads_back`, also reads it from the disk.
+  Status probe_disk(bool reads_back = false) const;
 
   // The free space of the file system. Empty if it does not report any size.
   std::optional<int64_t> read_free_bytes() const;
@@ -87,6 +87,7 @@ class ReplicaStore {
   std::atomic<int64_t> foreign_file_count_ = 0;
   const std::string cluster_id_;
   std::array<Shard, kShardCount> shards_;
+  mutable std::mutex probe_mutex_;
   std::map<std::string, double> quarantine_ages_s_;  // By file name, at trimmed_at_s_.
   std::optional<double> trimmed_at_s_;
   double ages_saved_at_s_ = -INFINITY;

@@ -50,6 +50,7 @@ void add_extraction_route(const node::NodeContext& context, const LibraryConfig&
     FTA_TRY(damage->check_copy(exchange.get_request().path));
     const auto reader = FTA_TRY(CartridgeReader::open_without_label(get_tape_path(library.directory, address.tape)));
     const Result<FileHeader> header = reader.read_file_header(address.position);
+    if (!header && header.error().code != ErrorCode::corrupt) return tl::unexpected(header.error());
     if (!header || header->file_id != address.file_id) {
       return make_error(ErrorCode::not_found, "position {} of tape {} no longer holds file {}", address.position,
                         address.tape, address.file_id);

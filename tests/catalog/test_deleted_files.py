@@ -90,3 +90,17 @@ def test_absent_copy_is_not_listed_after_its_tape_becomes_scratch(catalog, intac
     delete_file(catalog, "/1")
     assert catalog.get_value("SELECT is_scratch FROM tapes WHERE tape_id = 1")
     assert count_copies(catalog, "/0", "/1") == expected_counts
+
+
+@pytest.mark.parametrize("intact_length", [0, 210], ids=["label", "suffix"])
+def test_salvageable_copy_is_listed_until_it_is_erased(catalog, intact_length):
+    archive_files(catalog, range(2))
+    delete_file(catalog, "/1")
+    catalog.require("report_tape_loss", tape_id=1, generation=1, intact_length=intact_length, has_salvageable_data=True)
+    assert count_copies(catalog, "/1") == [2]
+    catalog.maintain()
+    assert count_copies(catalog, "/1") == [2]
+    if intact_length > 0:
+        assert catalog.get_value("SELECT generation FROM tapes WHERE tape_id = 1") == 2
+        catalog.unmount(catalog.mount(1, "erase"))
+        assert count_copies(catalog, "/1") == [1]

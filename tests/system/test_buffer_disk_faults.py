@@ -216,3 +216,17 @@ def test_reads_and_archival_leave_a_node_whose_reads_hang(cluster):
         wait_until(read_cached_file, 45)
         cluster.wait_until_archived(list(unarchived), 25)
         wait_until(lambda: cluster.list_alarm_sources("the buffer disk hangs") == {name})
+
+
+def test_disk_that_fails_its_reads_takes_no_replicas_until_it_reads_again(cluster):
+    contents = write_files(cluster, "/data", 1, endpoint=0)
+    cluster.wait_until_archived(list(contents))
+    with cluster.arm_fault_point("disk.read_error", "error", node_names=["buffer-0"]):
+        check_contents(cluster, contents, endpoint=0)
+        wait_until(lambda: cluster.list_alarm_sources("refuses writes") == {"buffer-0"}, description="the alarm")
+        contents |= write_files(cluster, "/later", 1, endpoint=0)
+        cluster.evict(list(contents))
+        assert cluster.recall(list(contents)) == contents
+        wait_until(lambda: not list_replica_files(cluster, "buffer-0"))
+        assert cluster.read_log("buffer-0").count("quarantining replica") == 1
+    wait_until(lambda: not cluster.list_alarm_sources("refuses writes"))

@@ -211,6 +211,19 @@ def test_extraction_refuses_a_live_file(cluster):
     assert cluster.get(target, token=token).content == contents["/data/0"]
 
 
+def test_read_error_of_a_deleted_copy_is_retryable(cluster):
+    contents = write_files(cluster, "/data", 1)
+    evict_files(cluster, list(contents))
+    copy = get_copies(cluster, "/data/0")[0]
+    [[file_id]] = cluster.query_catalog("SELECT file_id FROM files")
+    target = f"/api/admin/deleted-copies/{copy.tape}/{copy.position}/{file_id}"
+    cluster.run_fta("drive", "down", "--all")
+    assert cluster.delete("/data/0").ok
+    with cluster.arm_fault_point("disk.read_error", "error", "tape"):
+        assert cluster.get(target).json()["retryable"]
+    assert cluster.get(target).content == contents["/data/0"]
+
+
 def test_deleted_lists_and_replaced_files_are_extracted(cluster, tmp_path):
     contents = write_files(cluster, "/a", 3) | write_files(cluster, "/b", 3)
     evict_files(cluster, list(contents))

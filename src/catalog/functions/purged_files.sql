@@ -29,12 +29,12 @@ BEGIN
   ORDER BY batch_number DESC LIMIT 1 ON CONFLICT DO NOTHING;
   RETURN NULL;
 END $$;
--- The tail of a truncation is erased or overwritten, or a truncation or reclaim clears intact_length.
+-- The tail of a truncation is erased or overwritten, or a truncation or reclaim ends a loss of absent data.
 CREATE TRIGGER on_erased_suffix AFTER UPDATE OF end_position, tail_since_s ON tapes FOR EACH ROW
   WHEN ((OLD.tail_since_s IS NOT NULL AND OLD.end_position = ANY (OLD.truncated_lengths)
          AND (NEW.tail_since_s IS NULL OR NEW.end_position > OLD.end_position))
-        OR (OLD.intact_length IS NOT NULL AND NEW.intact_length IS NULL
-            AND (NEW.truncated_lengths <> '{}' OR (NEW.end_position = 0 AND NOT OLD.has_salvageable_data))))
+        OR (OLD.intact_length IS NOT NULL AND NEW.intact_length IS NULL AND NOT OLD.has_salvageable_data
+            AND (NEW.truncated_lengths <> '{}' OR NEW.end_position = 0)))
   EXECUTE FUNCTION record_erased_suffix();
 
 -- The path that the directory `id` had when `entry` of the log deleted it or one of its ancestors, or null.
@@ -71,7 +71,8 @@ BEGIN
       FROM unnest(batch.segment_file_ids, batch.tape_ids, batch.positions) segment (file_id, id, position),
            LATERAL (SELECT * FROM tapes WHERE tape_id = id LIMIT 1) tape
       WHERE least(oldest_delete_at_s, CASE end_position WHEN 0 THEN unerased_delete_at_s END) <= batch.deleted_at_s
-            AND coalesce(position < intact_length, true) AND NOT is_removed
+            AND (coalesce(position < intact_length, true) OR (has_salvageable_data AND NOT is_foreign))
+            AND NOT is_removed
             AND (SELECT position < min(start_position) FROM erased_suffixes
                  WHERE tape_id = id AND last_batch_number >= batch.batch_number) IS NOT FALSE
       GROUP BY file_id)
