@@ -27,8 +27,11 @@ the former machine from the check of the generation after a later move. Files ar
 never started had the same effect.
 
 Now nothing is exempt. `replace-disk` gives the directory the catalog's current generation, so a later move supersedes it like any other.
-The command must also work without the catalog. It then uses the machine's Unix time in milliseconds, and each new generation is at least the catalog's time.
 
-It waits up to 1 s for the catalog. Only without an answer do clocks matter: one that is behind can make a second `replace-disk` necessary, and an unused
-replacement outranks a later one elsewhere for as long as its machine's clock was ahead. The tests are
-`test_replace_disk_from_before_a_move_does_not_admit_the_former_machine` and the two that follow it.
+A first version used the machine's clock if the catalog did not answer. An unused replacement then outranked a later one elsewhere for as long as
+that clock was ahead, against R5. Without clocks, nothing distinguishes such a command before a move from one after it. So a `replace-disk`
+without the catalog now leaves the directory's generation as it is, which suffices on the recorded machine. On another one the directory is refused
+under an alarm, and the command must be repeated once the catalog is up. It reads the primary's database, so that it works during a halt.
+
+The tests are `test_replace_disk_from_before_a_move_does_not_admit_the_former_machine` and the three that follow it. One of them replaces
+a test that expected a superseded directory to be accepted while the catalog was down.

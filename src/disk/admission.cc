@@ -7,7 +7,6 @@
 
 #include "catalog/membership.h"
 #include "common/checksum.h"
-#include "common/clock.h"
 #include "common/file.h"
 #include "common/random.h"
 #include "tape/cartridge_files.h"
@@ -104,14 +103,6 @@ Status store_generation(const Disk& disk, int64_t generation) {
   return status;
 }
 
-// Returns the generation that is current at this call. Without the catalog it is this machine's time, which exceeds
-// the generations so far and precedes later ones, unless the clock is wrong.
-int64_t look_up_current_generation(const Disk& disk, catalog::Catalog& catalog) {
-  constexpr double kTimeoutS = 1;
-  const auto record = catalog.call(catalog::LookUpDisk{disk.owner}, kTimeoutS);
-  return record ? record->generation : static_cast<int64_t>(1000 * get_unix_time_s());
-}
-
 Status create_usage_marker(const Disk& disk) {
   if (has_file(disk.usage_marker_path)) return {};
   FTA_TRY(File::open(disk.usage_marker_path, O_WRONLY | O_CREAT));
@@ -202,16 +193,16 @@ std::string describe_unavailable_disk(const Disk& disk, const Error& error) {
   const bool is_superseded = error.code == ErrorCode::fenced;
   return fmt::format("the disk is unavailable: {}. {}, or run `fta cluster replace-disk {}` if {}", error.message,
                      is_superseded ? "Stop the nodes of the superseded one" : "Mount the disk", disk.owner.name,
-                     is_superseded ? "the other is gone" : "it was replaced");
+                     is_superseded ? "the other is gone. The catalog must be up for that, as after `up --catalog-only`"
+                                   : "it was replaced");
 }
 
-Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks, catalog::Catalog& catalog) {
+Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks, int64_t generation) {
   FTA_TRY(check_other_kinds(disk, local_disks));
   if (const auto existing_id = read_disk_id(disk); !existing_id) {
     if (existing_id.error().code != ErrorCode::corrupt) return tl::unexpected(existing_id.error());
     FTA_TRY(remove_file(disk.directory / disk.get_identity_file_name()));
   }
-  const int64_t generation = look_up_current_generation(disk, catalog);
   FTA_TRY(replace_file(disk.replacement_path, FTA_TRY(create_disk_id(disk))));
   if (generation <= read_generation(disk)) return {};
   FTA_TRY(store_generation(disk, generation));

@@ -31,9 +31,10 @@ Status check_disk_presence(const Disk& disk, const std::string& machine, const c
 std::string describe_unavailable_disk(const Disk& disk, const Error& error);
 
 // The operator's statement that the directory now at `disk.directory` is the disk, whatever data it
-// lacks. Creates the directory, deletes no data, and works while `catalog` is down. Fails on another owner's directory.
-// The directory gets the current generation, so a later move supersedes it even if it has not been admitted since.
+// lacks. Creates the directory, deletes no data, and needs no catalog. Fails on another owner's directory.
+// The directory gets at least `generation`, so a later move supersedes it even if it has not been admitted since.
+// That is the catalog's, or 0 if unknown: a guess could outrank a later move (R5).
 // `local_disks` are all disks of this machine.
-Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks, catalog::Catalog& catalog);
+Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks, int64_t generation);
 
 }  // namespace fta::disk

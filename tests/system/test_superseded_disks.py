@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+import test_revocation_timing
 from harness import wait_until
 from inventory_harness import FULL_HOST, Inventory
 from test_disk_identity import get_disk_alarms, replace_disk
@@ -13,6 +14,8 @@ ENTRIES = {
     "buffer": 'nodes = [{role = "buffer", name = "moved"}]',
     "backup": 'nodes = [{role = "backup", name = "moved"}]'}
 FORMER, CURRENT = 2, 3
+REPEAT_NOTICE = "repeat this command"
+make_clock_environment = test_revocation_timing.make_clock_environment
 
 
 def start_inventory(make_cluster, kind):
@@ -36,6 +39,10 @@ def move_disk(inventory, source_index, target_index):
     shutil.copytree(source.directory / "moved", target.directory / "moved", dirs_exist_ok=True)
     assign_disk(inventory, source_index, target_index)
     inventory.start_host(target_index, "--wait")
+
+
+def replace_disk_with_catalog(host):
+    wait_until(lambda: REPEAT_NOTICE not in replace_disk(host, "moved").stdout)
 
 
 def list_serving_hosts(inventory):
@@ -73,7 +80,7 @@ def test_former_machine_needs_replace_disk_even_while_the_current_one_is_down(ma
     inventory.hosts[CURRENT].down()
     wait_until(lambda: not list_serving_hosts(inventory))
     check_former_host_is_refused(inventory)
-    replace_disk(inventory.hosts[FORMER], "moved")
+    replace_disk_with_catalog(inventory.hosts[FORMER])
     wait_until(lambda: list_serving_hosts(inventory) == [FORMER])
 
 
@@ -102,7 +109,7 @@ def test_paused_tape_server_does_not_resume_on_a_replaced_disk(make_cluster):
     wait_until(lambda: not list_serving_hosts(inventory))
     assign_disk(inventory, FORMER, CURRENT)
     inventory.start_host(CURRENT)
-    replace_disk(inventory.hosts[CURRENT], "moved")
+    replace_disk_with_catalog(inventory.hosts[CURRENT])
     inventory.start_host(CURRENT, "--wait")
     former.run_fta("cluster", "resume", "host2-tape")
     wait_until(lambda: FORMER in list_serving_hosts(inventory) or not former.get_node("host2-tape", True)["pid"])
@@ -128,7 +135,7 @@ def test_acceptance_of_an_older_catalog_refuses_a_superseded_directory(make_clus
 
 def test_replace_disk_from_before_a_move_does_not_admit_the_former_machine(make_cluster):
     inventory = start_inventory(make_cluster, "library")
-    replace_disk(inventory.hosts[FORMER], "moved")
+    replace_disk_with_catalog(inventory.hosts[FORMER])
     move_disk(inventory, FORMER, CURRENT)
     check_former_host_is_refused(inventory)
     inventory.hosts[FORMER].down()
@@ -137,34 +144,45 @@ def test_replace_disk_from_before_a_move_does_not_admit_the_former_machine(make_
     assert result.returncode != 0 and "is superseded by" in result.stderr
 
 
-def replace_disk_without_catalog(inventory, index):
+def replace_disk_without_catalog(inventory, index, **options):
     inventory.hosts[0].down()
-    replace_disk(inventory.hosts[index], "moved")
+    replace_disk(inventory.hosts[index], "moved", **options)
     inventory.start_host(0)
 
 
 @pytest.mark.parametrize("is_catalog_down", [False, True])
-def test_unused_replacement_is_superseded_by_a_later_one(make_cluster, is_catalog_down):
+def test_unused_replacement_is_superseded_by_a_later_one(make_cluster, make_clock_environment, is_catalog_down):
     inventory = start_inventory(make_cluster, "library")
     former = inventory.hosts[FORMER]
     former.down()
     shutil.rmtree(former.directory / "moved")
     if is_catalog_down:
-        replace_disk_without_catalog(inventory, FORMER)
+        replace_disk_without_catalog(inventory, FORMER, env=make_clock_environment("+1d"))
     else:
-        replace_disk(former, "moved")
+        replace_disk_with_catalog(former)
     assign_disk(inventory, FORMER, CURRENT)
     inventory.start_host(CURRENT)
-    replace_disk(inventory.hosts[CURRENT], "moved")
+    replace_disk_with_catalog(inventory.hosts[CURRENT])
     inventory.start_host(CURRENT, "--wait")
     check_former_host_is_refused(inventory)
 
 
-def test_superseded_directory_is_accepted_while_the_catalog_is_down(make_cluster):
+def test_replace_disk_without_the_catalog_does_not_admit_a_superseded_directory(make_cluster):
+    """Without clocks, its machine and the catalog cannot tell this order from a `replace-disk` before the move."""
     inventory = start_inventory(make_cluster, "library")
     move_disk(inventory, FORMER, CURRENT)
     inventory.hosts[CURRENT].down()
+    wait_until(lambda: not list_serving_hosts(inventory))
     replace_disk_without_catalog(inventory, FORMER)
-    assign_disk(inventory, CURRENT, FORMER)
-    inventory.start_host(FORMER, "--wait")
-    assert list_serving_hosts(inventory) == [FORMER]
+    check_former_host_is_refused(inventory)
+    replace_disk_with_catalog(inventory.hosts[FORMER])
+    wait_until(lambda: list_serving_hosts(inventory) == [FORMER])
+
+
+def test_replace_disk_accepts_a_superseded_directory_during_a_halt(make_cluster):
+    inventory = start_inventory(make_cluster, "library")
+    move_disk(inventory, FORMER, CURRENT)
+    inventory.hosts[CURRENT].down()
+    inventory.hosts[0].query_catalog("UPDATE cluster SET halt_reason = 'the catalog is older than a tape'")
+    replace_disk_with_catalog(inventory.hosts[FORMER])
+    inventory.hosts[FORMER].run_fta("cluster", "clear-halt", "--accept-older-catalog", "--dry-run")

@@ -64,7 +64,7 @@ BEGIN
         OR previous.generation <> (request->>'previous_generation')::bigint THEN
     RETURN make_error('precondition_failed', 'another disk has just been registered');
   ELSE
-    -- The time orders the generation after each earlier `replace-disk` that could not reach the catalog.
+    -- With the time, an older catalog is unlikely to repeat a generation that it has lost.
     new_generation := greatest(new_generation + 1, (milliseconds_per_second * get_time())::bigint);
     PERFORM revoke_incarnation(node) FROM lock_disk_nodes(previous) node;
   END IF;
