@@ -59,13 +59,19 @@ gfal2 2.21, and only on a connection that began with the client's own `Keep-Aliv
 version needs a `dav://` URL for an hour. Tests: `test_gfal_overwrite_replaces_the_file_or_keeps_it` and
 `test_gfal_rm_is_not_taken_for_an_overwrite`.
 
+**A regression**, found by a test that a model ran: HAProxy in HTTP mode forwards `Keep-Alive`, and with `http-reuse always` another user's
+lookup made `gfal-rm` get 202 for a file that stayed. So did `gfal-rm --bulk` with the parent listed twice. The rule now needs the client's own
+`Connection` field in the connection's first request, ends for good at another token or a second `Keep-Alive`, and needs two lookups of the file
+itself. That gives up `gfal-copy -f` to a directory with an `http` URL, whose requests equal those of that `gfal-rm`. Tests:
+`test_gfal_delete_on_a_shared_connection_is_executed` and the one before it.
+
 **Still open.** All but the second have an expected failure in `tests/system/test_client_defects.py`.
 
 | Case | Why |
 |---|---|
 | An unrecorded upload of rclone directly under the remote's `url` | rclone sends no MKCOL, so the requests equal those of `rclone delete` |
 | Another rclone of that user lists the directory or the file just before the cleanup | The same |
-| `gfal-copy -f` through an HTTP proxy, on a new connection, or in another version | The lookups cannot be attributed or counted |
+| `gfal-copy -f` through an HTTP proxy, on a new connection, to a directory's `http` URL, or in another version | The lookups cannot be attributed or counted |
 | `rclone moveto` deletes its destination, and the MOVE is then refused | Not attempted. The DELETE precedes the MKCOL |
 | `rclone move` and `copy` take a file of the same size for equal | With a plain WebDAV remote, rclone compares no time and no checksum |
 | `gfal-copy -r` exits 0 after a refused upload, and does not escape local names | It continues after any error, and removes `#` and what follows before it sends the request |

@@ -1,6 +1,8 @@
 """Behaviour of other clients that can lose or omit files."""
 
 import concurrent.futures
+import contextlib
+import http.client
 import time
 
 import pytest
@@ -26,8 +28,9 @@ def test_refused_upload_keeps_the_previous_version(shared_cluster, directory, tm
     assert shared_cluster.get(path).status_code == 404
 
 
-@pytest.mark.parametrize("scheme", ["http", "dav"])
-@pytest.mark.parametrize("options, destination_name", [([], "/file"), (["-p", "-K", "ADLER32"], "/file"), ([], "")])
+@pytest.mark.parametrize("scheme, options, destination_name", [
+    *((scheme, options, "/file") for scheme in ("http", "dav") for options in ([], ["-p", "-K", "ADLER32"])),
+    ("dav", [], "")])
 def test_gfal_overwrite_replaces_the_file_or_keeps_it(shared_cluster, directory, tmp_path, scheme, options,
                                                       destination_name):
     cluster, url = shared_cluster, shared_cluster.endpoints[0].replace("http", scheme) + directory
@@ -51,6 +54,38 @@ def test_gfal_rm_is_not_taken_for_an_overwrite(shared_cluster, directory, scheme
     url = shared_cluster.endpoints[0].replace("http", scheme) + directory
     run_client(shared_cluster, "gfal-rm", *arguments.format(url=url).split())
     assert [shared_cluster.get(path).status_code for path in paths] == [404, 404]
+
+
+def test_gfal_rm_after_two_lookups_of_the_parent_deletes_the_file(shared_cluster, directory):
+    shared_cluster.write_file(f"{directory}/file", b"content")
+    url = shared_cluster.endpoints[0].replace("http", "dav") + directory
+    run_client(shared_cluster, "gfal-rm", "--bulk", url, f"{url}/", f"{url}/file", check=False)
+    assert shared_cluster.get(f"{directory}/file").status_code == 404
+
+
+GFAL_FIRST_HEADERS = {"Keep-Alive": "", "Connection": "Keep-Alive"}
+
+
+@pytest.mark.parametrize("lookup_headers, is_other_user_first, expected_status", [
+    ([GFAL_FIRST_HEADERS, {}, {}], False, 202), ([GFAL_FIRST_HEADERS, {}, {}], True, 204),
+    ([{"Keep-Alive": ""}, {}, {}], False, 204), ([{}, GFAL_FIRST_HEADERS, {}, {}], False, 204),
+    ([GFAL_FIRST_HEADERS, GFAL_FIRST_HEADERS, {}, {}], False, 204)])
+def test_gfal_delete_on_a_shared_connection_is_executed(shared_cluster, directory, lookup_headers, is_other_user_first,
+                                                        expected_status):
+    def send_request(method, token, headers):
+        connection.request(method, directory, headers={"User-Agent": "gfal2-util/1.8.0 gfal2/2.21.3", "Depth": "0",
+                                                       "Authorization": f"Bearer {token}", **headers})
+        response = connection.getresponse()
+        response.read()
+        return response.status
+
+    cluster, other_token = shared_cluster, shared_cluster.create_token("other", "storage.read:/")
+    cluster.write_file(directory, b"content")
+    with contextlib.closing(http.client.HTTPConnection(cluster.endpoints[0].removeprefix("http://"))) as connection:
+        for index, headers in enumerate(lookup_headers):
+            token = other_token if is_other_user_first and index == 0 else cluster.admin_token
+            assert send_request("PROPFIND", token, headers) == 207
+        assert send_request("DELETE", cluster.admin_token, {}) == expected_status
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
