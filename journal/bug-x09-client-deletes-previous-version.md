@@ -65,13 +65,19 @@ lookup made `gfal-rm` get 202 for a file that stayed. So did `gfal-rm --bulk` wi
 itself. That gives up `gfal-copy -f` to a directory with an `http` URL, whose requests equal those of that `gfal-rm`. Tests:
 `test_gfal_delete_on_a_shared_connection_is_executed` and the one before it.
 
+The same test lost the file to the cleanup of `gfal-copy --just-copy`, which sends no DELETE first. A failed PUT of that client now protects the
+file for 30 s, as rclone's does. It also measured more of the MKCOL rule's cost: beside the same user's `rclone copy --transfers 64` to the directory, with
+a round trip of 40 ms, `rclone delete` failed all three attempts, because some PUT was always in transit. A MKCOL names no file, so a count cannot tell
+a delayed PUT from a lost one. The rule stays, since a refused delete is reported and loses nothing.
+
 **Still open.** All but the second have an expected failure in `tests/system/test_client_defects.py`.
 
 | Case | Why |
 |---|---|
 | An unrecorded upload of rclone directly under the remote's `url` | rclone sends no MKCOL, so the requests equal those of `rclone delete` |
 | Another rclone of that user lists the directory or the file just before the cleanup | The same |
-| `gfal-copy -f` through an HTTP proxy, on a new connection, to a directory's `http` URL, or in another version | The lookups cannot be attributed or counted |
+| `gfal-copy -f` through an HTTP proxy, on a new connection, or in another version; with an `http` URL also to a directory, with `-r` or with `--from-file` | The lookups cannot be attributed, or their number equals that of `gfal-rm` |
+| `rclone delete` fails beside that user's many parallel uploads to the directory | See above |
 | `rclone moveto` deletes its destination, and the MOVE is then refused | Not attempted. The DELETE precedes the MKCOL |
 | `rclone move` and `copy` take a file of the same size for equal | With a plain WebDAV remote, rclone compares no time and no checksum |
 | `gfal-copy -r` exits 0 after a refused upload, and does not escape local names | It continues after any error, and removes `#` and what follows before it sends the request |

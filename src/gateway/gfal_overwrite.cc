@@ -23,14 +23,14 @@ struct ConnectionState {
   LookupSequence sequence;
 };
 
-bool is_traced_client(const Call& call) { return call.has_user_agent({"gfal2-util/1.8.0 gfal2/2.21."}); }
-
 LookupSequence* find_sequence(const Call& call) {
   auto* state = std::any_cast<ConnectionState>(&call.exchange.get_connection_state());
   return state != nullptr && state->is_exclusive ? &state->sequence : nullptr;
 }
 
 }  // namespace
+
+bool is_traced_client(const Call& call) { return call.has_user_agent({"gfal2-util/1.8.0 gfal2/2.21."}); }
 
 void track_request(const Call& call) {
   const http::Request& request = call.exchange.get_request();
@@ -70,6 +70,7 @@ Result<bool> defer_overwrite_delete(const Call& call) {
   // One lookup of the file is never an overwrite: `gfal-rm --bulk` can precede it with any number of the parent's.
   if (sequence.lookup_count <= kMaxCleanupLookupCount) {
     FTA_TRY(catalog.call(catalog::CheckOverwriteCleanup{call.principal.subject, call.path}));
+    FTA_TRY(call.gateway.failed_uploads.check_delete(catalog, {call.principal.subject, call.path}));
     return false;
   }
   if (sequence.parent_lookup_count + sequence.lookup_count < kMinOverwriteLookupCount || sequence.file_id == FileId()) {

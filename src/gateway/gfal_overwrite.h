@@ -7,6 +7,8 @@
 
 namespace fta::gateway {
 
+bool is_traced_client(const Call& call);
+
 // Call it for every request of the connection.
 void track_request(const Call& call);
 

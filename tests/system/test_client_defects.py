@@ -30,7 +30,7 @@ def test_refused_upload_keeps_the_previous_version(shared_cluster, directory, tm
 
 @pytest.mark.parametrize("scheme, options, destination_name", [
     *((scheme, options, "/file") for scheme in ("http", "dav") for options in ([], ["-p", "-K", "ADLER32"])),
-    ("dav", [], "")])
+    ("dav", [], ""), ("http", ["--just-copy"], "/file"), ("dav", ["--just-copy"], "/file")])
 def test_gfal_overwrite_replaces_the_file_or_keeps_it(shared_cluster, directory, tmp_path, scheme, options,
                                                       destination_name):
     cluster, url = shared_cluster, shared_cluster.endpoints[0].replace("http", scheme) + directory
@@ -54,6 +54,18 @@ def test_gfal_rm_is_not_taken_for_an_overwrite(shared_cluster, directory, scheme
     url = shared_cluster.endpoints[0].replace("http", scheme) + directory
     run_client(shared_cluster, "gfal-rm", *arguments.format(url=url).split())
     assert [shared_cluster.get(path).status_code for path in paths] == [404, 404]
+
+
+@pytest.mark.parametrize("scheme", ["dav", pytest.param("http", marks=known_bugs.expect_failure(
+    "X9: with an http URL, gfal-copy -r -f deletes each previous version as gfal-rm does"))])
+def test_refused_recursive_gfal_overwrite_keeps_the_previous_versions(shared_cluster, directory, tmp_path, scheme):
+    for name in "abc":
+        shared_cluster.write_file(f"{directory}/{name}", b"previous")
+        (tmp_path / name).write_bytes(bytes(21_000_000))
+    url = shared_cluster.endpoints[0].replace("http", scheme) + directory
+    run_client(shared_cluster, "gfal-copy", "-r", "-f", tmp_path, url, check=False)
+    with known_bugs.check_promise():
+        assert [shared_cluster.get(f"{directory}/{name}").content for name in "abc"] == [b"previous"] * 3
 
 
 def test_gfal_rm_after_two_lookups_of_the_parent_deletes_the_file(shared_cluster, directory):
@@ -258,6 +270,20 @@ def test_rclone_deletes_after_a_mkcol_without_an_upload(shared_cluster, director
     arguments = command.format(remote=f":webdav:{directory}", local=tmp_path).split()
     run_client(shared_cluster, "rclone", "--retries=1", *arguments)
     assert shared_cluster.get(f"{directory}/old").status_code == 404
+
+
+@known_bugs.expect_failure("X9: rclone cannot delete in a directory while an upload of the user is always in transit")
+def test_rclone_deletes_beside_an_upload_in_transit(shared_cluster, directory):
+    def announce_upload(request):
+        if request.command == "DELETE":
+            shared_cluster.request("MKCOL", directory, headers={"User-Agent": "rclone/v1.60.1"})
+
+    shared_cluster.write_file(f"{directory}/file", b"content")
+    with serve_relay(shared_cluster, announce_upload) as url:
+        result = run_client(shared_cluster, "rclone", "delete", f"--webdav-url={url}", f":webdav:{directory}",
+                            check=False)
+    with known_bugs.check_promise():
+        assert result.returncode == 0
 
 
 RECURSIVE_COMMANDS = pytest.mark.parametrize("command", [("gfal-copy", "-r"), ("davix-get", "-r", "2")],
