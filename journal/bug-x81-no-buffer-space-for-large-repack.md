@@ -45,3 +45,10 @@ The tests are `tests/system/test_segment_streams.py`, `src/scheduler/stream_dema
 cannot read and write at once, no node may exceed its capacity, and neither an unarchived nor a pinned file may be evicted.
 A repack also waits for buffer space if the file must be read from another tape, because its own copy is damaged. A stream from
 that tape was not tried.
+
+**Two defects of the streams,** found by an independent test of the fix, run by a model. Drives were counted by pool, so a stream could hold a
+library's only drive for ever, without a writer, and starve its recalls. They are now counted by library. An only drive streams just
+while no read or erase needs it and another library can take the rewrite, which then goes there. The tests are the two
+`OnlyDriveOfALibrary` cases. Also, a tape streamed only the recall jobs that were on it, so a pool with one drive could hold up
+another pool. A stream now sends its own copies wherever their jobs are. The test is
+`test_copy_is_streamed_although_its_recall_job_is_in_a_pool_with_one_drive`.

@@ -321,8 +321,8 @@ struct GetRecallJobs {
 };
 
 // Queues the rewrite of the file's copy on the tape of a streaming mount, or ends the delay of its job. A claim of that
-// job then names the mount as its source. Returns false if the file has no recall job on the tape, or if that copy
-// needs no rewrite.
+// job then names the mount as its source. Returns false if the file has no recall job, or if that copy needs no
+// rewrite or cannot supply it.
 struct OfferSegment {
   FTA_OPERATION(offer_segment, single, bool)
   static constexpr Durability kDurability = Durability::deferred;

@@ -5,9 +5,12 @@
 
 namespace fta::scheduler {
 
-// Precondition: `demands` has all other read demands, to which a stream yields its tape. Appends the streaming mounts,
-// at most one for two drives of a pool. Returns the running ones that must stop.
+// Precondition: `demands` has all other read and erase demands, to which a stream yields its tape. Appends the
+// streaming mounts. Returns the running ones that must stop.
 std::vector<MountId> add_stream_demands(const ClusterState& state, const ReclaimPlan& plan,
                                         std::vector<Demand>& demands);
+
+// The libraries whose only usable drive streams, so that a rewrite must go to another.
+std::set<LibraryId> list_libraries_without_writer(const ClusterState& state);
 
 }  // namespace fta::scheduler

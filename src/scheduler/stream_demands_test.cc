@@ -67,5 +67,31 @@ TEST_F(StreamDemands, StreamStopsForARecallThatHasSpace) {
   EXPECT_THAT(cluster.decide_mounts().stopped_mount_ids, ElementsAre(mount_id));
 }
 
+TEST_F(StreamDemands, OnlyDriveOfALibraryStreamsOnlyToATapeOfAnother) {
+  cluster.add_drives(1);
+  cluster.add_drives(1, 2);
+  const TapeId tape_id = add_repack(0.8);
+  catalog::TapeInfo& target = cluster.add_scratch_tapes(1, 2);
+  target.pool_id = PoolId{1};
+  EXPECT_THAT(decide_streams(), ElementsAre(tape_id));
+  target.is_disabled = true;
+  EXPECT_THAT(decide_streams(), IsEmpty());
+}
+
+TEST_F(StreamDemands, OnlyDriveOfALibraryLeavesTheRewriteToAnotherAndYieldsToRecalls) {
+  cluster.add_drives(1);
+  cluster.add_drives(1, 2);
+  for (int index = 0; index < 8; ++index) cluster.add_written_tape(0.1);
+  catalog::TapeInfo& target = cluster.add_scratch_tapes(1, 2);
+  target.pool_id = PoolId{1};
+  const MountId mount_id = cluster.add_mount(0, MountKind::read, add_repack(0.8), 1);
+  cluster.view.drives[0].mount->is_repack = true;
+  cluster.add_queue(catalog::QueueKind::repack_archive, 1, "", 1);
+  EXPECT_THAT(cluster.decide_tapes(MountKind::write), ElementsAre(target.tape_id));
+  EXPECT_THAT(cluster.decide_mounts().stopped_mount_ids, IsEmpty());
+  cluster.add_recalls("alice", 1);
+  EXPECT_THAT(cluster.decide_mounts().stopped_mount_ids, ElementsAre(mount_id));
+}
+
 }  // namespace
 }  // namespace fta::scheduler

@@ -5,6 +5,7 @@
 #include "common/archive_deadline.h"
 #include "scheduler/grace_period.h"
 #include "scheduler/pool_space.h"
+#include "scheduler/stream_demands.h"
 
 namespace fta::scheduler {
 namespace {
@@ -177,7 +178,9 @@ std::vector<const TapeState*> list_write_tapes(const ClusterState& state, const 
   // Each scratch tape comes from the library that has the most left, so that all libraries stay able to take writes.
   std::unordered_map<LibraryId, int> scratch_counts;
   for (const TapeState* tape : pool.tapes) scratch_counts[tape->library_id] += tape->is_scratch;
+  const auto excluded_library_ids = is_repack ? list_libraries_without_writer(state) : std::set<LibraryId>();
   for (const TapeState* tape : pool.tapes) {
+    if (excluded_library_ids.contains(tape->library_id)) continue;
     if (!tape->is_appendable() || (tape->drive != nullptr && !tape->is_loaded_and_idle())) continue;
     if (!state.is_mountable(*tape) || is_reserved(*tape)) continue;
     // A mount on a tape with no space marks it full. A scratch tape cannot be marked, so it would be mounted for ever.

@@ -9,7 +9,7 @@ namespace fta::tape {
 Status run_write_session(Mount& mount);
 
 Status run_read_session(Mount& mount);
-// Sends each queued segment that needs a rewrite to the write mount that claims it, one at a time.
+// Sends each segment whose rewrite waits for a recall to the write mount that claims it, one at a time.
 Status run_stream_session(Mount& mount);
 Status run_verify_session(Mount& mount);
 

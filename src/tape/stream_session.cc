@@ -9,9 +9,8 @@ namespace {
 
 using catalog::DriveActivity;
 
-constexpr int kJobPageSize = 500;
 constexpr double kBackpressurePollIntervalS = 0.001;
-constexpr double kIdleDelayS = 1;  // Limits the rate of mounts while the queue has only jobs that need no rewrite.
+constexpr double kIdleDelayS = 1;  // Limits the rate of mounts while no segment needs a stream.
 
 // Errors: those of read_segment, and `unavailable` if the write mount has stopped reading.
 Status send_segment(Mount& mount, SegmentOffers::Offer& offer) {
@@ -60,16 +59,16 @@ Result<bool> stream_segment(Mount& mount, const catalog::Segment& segment) {
 }  // namespace
 
 Status run_stream_session(Mount& mount) {
-  catalog::GetRecallJobs request{.mount_id = mount.order.mount_id, .limit = kJobPageSize};
+  catalog::ListSegments request{.tape_id = mount.order.tape_id, .start_position = mount.mounted.tape.repack_position};
   bool has_streamed = false;
   while (true) {
-    const std::vector<catalog::RecallJob> jobs = FTA_TRY(mount.call_blocking_drive(request));
-    for (const catalog::RecallJob& job : jobs) {
+    const std::vector<catalog::Segment> segments = FTA_TRY(mount.call_blocking_drive(request));
+    for (const catalog::Segment& segment : segments) {
       if (mount.stop.stop_requested()) return {};
-      has_streamed |= FTA_TRY(stream_segment(mount, job.segment));
+      has_streamed |= FTA_TRY(stream_segment(mount, segment));
     }
-    if (std::ssize(jobs) < request.limit) break;
-    request.start_position = jobs.back().segment.position + 1;
+    if (std::ssize(segments) < request.limit) break;
+    request.start_position = segments.back().position + 1;
   }
   if (!has_streamed) sleep_for(kIdleDelayS, mount.stop);
   return {};

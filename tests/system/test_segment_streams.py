@@ -64,3 +64,22 @@ def test_stream_of_a_corrupt_segment_records_no_copy_and_keeps_the_segment(clust
     flip_bit(cluster, copy.tape, copy.position + copy.length - 100)
     cluster.run_fta("drive", "up", "--all")
     assert cluster.recall(["/data/1"]) == {"/data/1": contents["/data/1"]}
+
+
+@pytest.mark.settings(tape_copies=3, libraries=3, tape_servers=3, drives=6)
+def test_copy_is_streamed_although_its_recall_job_is_in_a_pool_with_one_drive(cluster):
+    cluster.run_fta("class", "define", "double", "pool-0", "pool-1")
+    cluster.write_file("/data/empty", b"")
+    cluster.run_fta("class", "set", "/data", "double")
+    contents = write_archived_files(cluster, "/data", [FILE_BYTES] * 2)
+    for library_index in (0, 2):
+        set_library_up(cluster, library_index, False)
+    cluster.write_file("/unarchived", bytes(1_200_000))
+    cluster.run_fta("drive", "down", "tape-1-drive-0")
+    cluster.run_fta("rm", "/data/0")
+    wait_until(lambda: cluster.query_catalog("SELECT 1 FROM recall_jobs JOIN tapes USING (tape_id) WHERE name = %s",
+                                             get_copies(cluster, "/data/1")[1].tape), TIMEOUT_S, "the recall job")
+    set_library_up(cluster, 0, True)
+    deleted_content = contents.pop("/data/0")
+    wait_until(lambda: count_tapes_containing(cluster, deleted_content) == 1, TIMEOUT_S, "the erase in library 0")
+    check_rewritten_files(cluster, contents)
