@@ -52,3 +52,6 @@ while no read or erase needs it and another library can take the rewrite, which 
 `OnlyDriveOfALibrary` cases. Also, a tape streamed only the recall jobs that were on it, so a pool with one drive could hold up
 another pool. A stream now sends its own copies wherever their jobs are. The test is
 `test_copy_is_streamed_although_its_recall_job_is_in_a_pool_with_one_drive`.
+The same test paused one end of a stream, which held the other's drive for `idle_timeout_s`. The writer now gives up after about a lease
+timeout, and so does a reader that is asked to stop. An offered job is dropped once its stream has ended. The test is
+`test_write_mount_ends_when_the_server_of_its_stream_is_paused`.

@@ -26,7 +26,7 @@ std::vector<NodeId> list_local_nodes(const node::NodeContext& context) {
 }
 
 Result<ByteSource> open_payload(const Mount& mount, const catalog::ArchiveJob& job, const std::stop_token& stop) {
-  if (job.stream_source) return open_segment_stream(mount.context, job, stop);
+  if (job.stream_source) return open_segment_stream(mount.context, job, mount.limits.stream_timeout_s, stop);
   // The drive would wait for the timeout of each replica.
   BufferMonitor& monitor = mount.buffer_monitor;
   if (monitor.are_unreachable(job.replicas) || monitor.is_stalled()) {

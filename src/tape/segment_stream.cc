@@ -72,12 +72,13 @@ void add_segment_stream_route(const node::NodeContext& context, std::shared_ptr<
 }
 
 Result<ByteSource> open_segment_stream(const node::NodeContext& context, const catalog::ArchiveJob& job,
-                                       const std::stop_token& stop) {
+                                       double timeout_s, const std::stop_token& stop) {
   const catalog::StreamSource& sender = *job.stream_source;
   const std::shared_ptr<http::Stream> stream = FTA_TRY(context.client.open_download(
       {.method = "POST",
        .url = sender.url + kSegmentStreamTarget + node::format_recipient_query(sender.node_id),
        .body = format_json(StreamRequest{sender.mount_id, job.file_id}),
+       .io_timeout_s = timeout_s,
        .stop = stop}));
   if (!stream->get_head().is_success()) {
     return tl::unexpected(http::parse_problem_response(FTA_TRY(stream->read_response())));

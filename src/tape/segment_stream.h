@@ -39,6 +39,6 @@ void add_segment_stream_route(const node::NodeContext& context, std::shared_ptr<
 
 // Precondition: `job` has a stream_source. Returns its payload, of which each block has passed its CRC32C.
 Result<ByteSource> open_segment_stream(const node::NodeContext& context, const catalog::ArchiveJob& job,
-                                       const std::stop_token& stop);
+                                       double timeout_s, const std::stop_token& stop);
 
 }  // namespace fta::tape

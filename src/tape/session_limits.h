@@ -24,7 +24,8 @@ struct SessionLimits {
   double flush_age_s;
   double batch_deadline_s;  // The age of a batch's oldest file at which its flush must start. Zero: no batches.
   double space_timeout_s;
-  double load_timeout_s;  // Covers the rewind and unload by the drive that holds the cartridge.
+  double stream_timeout_s;  // Without progress of the other drive of a segment stream.
+  double load_timeout_s;    // Covers the rewind and unload by the drive that holds the cartridge.
 
   // For a write mount whose claim was empty; is_waiting is that of catalog::ArchiveClaim.
   double get_claim_interval_s(bool is_waiting) const {
@@ -106,6 +107,7 @@ inline SessionLimits derive_session_limits(const Settings& settings, int drive_c
           .flush_age_s = flush_age_s,
           .batch_deadline_s = batch_deadline_s > flush_age_s ? batch_deadline_s : 0,
           .space_timeout_s = std::max(1.0, exchange_s / 4),
+          .stream_timeout_s = settings.lease_timeout_s + 2.0 * kDataBlockBytes / static_cast<double>(rate),
           .load_timeout_s = 3 + 2 * (settings.full_locate_s + exchange_s)};
 }
 

@@ -10,12 +10,17 @@ namespace {
 using catalog::DriveActivity;
 
 constexpr double kBackpressurePollIntervalS = 0.001;
-constexpr double kIdleDelayS = 1;  // Limits the rate of mounts while no segment needs a stream.
+constexpr double kIdleDelayS = 1;  // Limits the rate of mounts while no stream is needed or succeeds.
 
 // Errors: those of read_segment, and `unavailable` if the write mount has stopped reading.
 Status send_segment(Mount& mount, SegmentOffers::Offer& offer) {
   const ByteSource source = [&](std::span<char> buffer) -> Status {
+    const double deadline_s = get_monotonic_s() + mount.limits.stream_timeout_s;
     while (!mount.revocation.stop_requested() && offer.records.get_byte_count() >= mount.limits.buffer_bytes) {
+      // The write mount can be busy with earlier files, so the timeout applies only once this drive is needed.
+      if (mount.stop.stop_requested() && get_monotonic_s() > deadline_s) {
+        return make_error(ErrorCode::unavailable, "the write mount has stopped reading the stream");
+      }
       mount.drive.set_activity(DriveActivity::wait_for_data);
       sleep_for(kBackpressurePollIntervalS);
     }
@@ -32,7 +37,7 @@ Status send_segment(Mount& mount, SegmentOffers::Offer& offer) {
   return status;
 }
 
-// Returns false if no write mount has requested the segment.
+// Returns whether the whole segment was sent.
 Result<bool> stream_segment(Mount& mount, const catalog::Segment& segment) {
   const auto announce = [&] {
     Result<bool> is_needed = mount.call_blocking_drive(catalog::OfferSegment{mount.order.mount_id, segment.file_id});
@@ -53,7 +58,7 @@ Result<bool> stream_segment(Mount& mount, const catalog::Segment& segment) {
   } else {
     FTA_TRY(report_read_failure(mount, segment, status.error()));
   }
-  return true;
+  return false;
 }
 
 }  // namespace

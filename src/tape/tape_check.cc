@@ -48,18 +48,18 @@ Result<TapeFinding> check_label(Drive& drive, const Label& expected, const catal
 Result<TapeFinding> check_last_trailer(Drive& drive, const catalog::MountedTape& mounted) {
   const int64_t end_position = mounted.tape.end_position;
   if (end_position <= kLabelBytes || drive.get_checked_state().end_position == end_position) return TapeFinding{};
-  // A lost file's trailer can stay unreadable, which must not keep the deleted files after it. Its segment is not
-  // overwritten, and the memory shows that the cartridge is not an old disk's.
-  if (mounted.is_last_file_lost &&
-      get_intact_length(end_position, drive.get_device().read_memory(), mounted.tape) == end_position) {
-    return TapeFinding{};
-  }
+  // An unreadable trailer must not keep the deleted files after it: those of a repack's truncation, or those that
+  // follow a lost file. Its segment is not overwritten, and the memory shows that the cartridge is not an old disk's.
+  const catalog::TapeInfo& tape = mounted.tape;
+  const std::optional<CartridgeMemory> memory = drive.get_device().read_memory();
+  const bool is_exempt = mounted.is_last_file_lost || (!tape.is_repacking && tape.repack_position == end_position);
+  if (is_exempt && memory && get_intact_length(end_position, memory, tape) == end_position) return TapeFinding{};
   FTA_TRY(drive.locate(end_position - kTrailerBytes));
   const Result<FileHeader> trailer = read_trailer(drive.make_source());
   if (!trailer || trailer->file_id != mounted.last_file_id) {
     const std::string detail =
         fmt::format("no trailer of file {} ends at position {}", mounted.last_file_id, end_position);
-    const int64_t length = get_intact_length(end_position - 1, drive.get_device().read_memory(), mounted.tape);
+    const int64_t length = get_intact_length(end_position - 1, memory, tape);
     return trailer ? TapeFinding{Kind::loss, detail, length}
                    : describe_unreadable_record(detail, trailer.error(), length);
   }

@@ -33,8 +33,8 @@ struct TapeFinding {
   bool is_io_error = false;  // For unreadable: the read failed, instead of returning wrong bytes.
 };
 
-// Checks the cartridge memory, the label, the length and, if `will_write`, the last trailer unless its file is lost.
-// Does not read again what the drive's CheckedState covers.
+// Checks the cartridge memory, the label, the length and, if `will_write`, the last trailer unless its file is lost
+// or a repack has just truncated the tape there. Does not read again what the drive's CheckedState covers.
 Result<TapeFinding> check_tape(Drive& drive, const std::string& cluster_id, const catalog::MountedTape& mounted,
                                bool will_write);
 

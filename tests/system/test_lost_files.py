@@ -61,22 +61,23 @@ def test_deleted_file_after_a_lost_file_is_erased(cluster, is_repack_requested):
 
 
 @pytest.mark.settings(tape_copies=1, libraries=1, tape_servers=1, drives=1, reclaim_deadline_s=10)
-@pytest.mark.parametrize("is_found_by_recall", [True, False], ids=["found_by_recall", "found_by_erase"])
-def test_deleted_file_after_a_lost_file_without_its_trailer_is_erased(cluster, is_found_by_recall):
-    contents = write_evicted_files(cluster, file_count=2)
-    lost_path, deleted_path = sorted(contents, key=lambda path: get_copies(cluster, path))
+@pytest.mark.parametrize("is_loss_known", [True, False])
+def test_deleted_file_after_a_lost_file_without_its_trailer_is_erased(cluster, is_loss_known):
+    contents = write_evicted_files(cluster, file_count=3)
+    first_path, lost_path, deleted_path = sorted(contents, key=lambda path: get_copies(cluster, path))
+    first_copies = get_copies(cluster, first_path)
     copy = get_copies(cluster, lost_path)[0]
-    assert get_copies(cluster, deleted_path)[0].tape == copy.tape
+    assert first_copies[0].tape == get_copies(cluster, deleted_path)[0].tape == copy.tape
     positions = [copy.position + offset for offset in (copy.length // 2, copy.length - 1)]
     for position in positions:
         flip_bit(cluster, copy.tape, position)
-    if is_found_by_recall:
+    if is_loss_known:
         cluster.stage([lost_path])
         cluster.wait_for_locality([lost_path], ["LOST"])
     cluster.run_fta("rm", deleted_path)
-    wait_until(lambda: count_tapes_containing(cluster, contents[deleted_path]) == 0, description="the erase")
+    wait_until(lambda: count_tapes_containing(cluster, contents[deleted_path]) == 0, 20, "the erase")
     wait_until(lambda: cluster.run_fta_json("status", check=False)["reclaim"]["oldest_delete_age_s"] is None)
-    assert [file["path"] for file in cluster.run_fta_json("lost")] == [lost_path]
+    assert get_copies(cluster, first_path) == first_copies
     for position in positions:
         flip_bit(cluster, copy.tape, position)
-    assert cluster.recall([lost_path]) == {lost_path: contents[lost_path]}
+    assert cluster.recall([first_path, lost_path]) == {path: contents[path] for path in (first_path, lost_path)}

@@ -15,9 +15,9 @@ ONE_POOL = {"tape_copies": 1, "libraries": 1, "tape_servers": 1, "drives": 1, "c
 SMALL_NODES = {"buffer_capacity_bytes": "1MB", "reclaim_deadline_s": 10, "catalog_members": 1}
 TIMEOUT_S = 40
 # Of each of the two pools. With two, a repack that has no buffer space sends its files from drive to drive.
-DRIVE_COUNTS = pytest.mark.parametrize("deadline_s", [
-    pytest.param(TIMEOUT_S, id="two_drives", marks=pytest.mark.settings(drives=4)),
-    pytest.param(10, id="one_drive", marks=[pytest.mark.settings(drives=2), known_bugs.expect_failure(
+DRIVE_COUNTS = pytest.mark.parametrize("drive_count", [
+    pytest.param(2, id="two_drives", marks=pytest.mark.settings(drives=4)),
+    pytest.param(1, id="one_drive", marks=[pytest.mark.settings(drives=2), known_bugs.expect_failure(
         "X81: with one drive, a file is not repacked while no buffer node can hold it")])])
 
 
@@ -182,39 +182,39 @@ def test_recall_that_lacks_space_does_not_delay_the_rewrite_of_its_file(cluster)
 
 @pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
 @DRIVE_COUNTS
-def test_large_unarchived_file_leaves_space_to_repack(cluster, deadline_s):
+def test_large_unarchived_file_leaves_space_to_repack(cluster, drive_count):
     contents = write_single_copy_files(cluster, 500_000)
     assert len(list_used_tapes(cluster)) == 1
     set_library_up(cluster, 1, False)
     cluster.write_file("/unarchived", bytes(600_000))
     with known_bugs.check_promise():
-        check_reclaim(cluster, contents, ["/data/0"], deadline_s)
+        check_reclaim(cluster, contents, ["/data/0"], 10)
     check_rewritten_files(cluster, contents)
 
 
 @pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
 @DRIVE_COUNTS
-def test_pins_and_unarchived_files_leave_space_to_repack(cluster, deadline_s):
+def test_pins_and_unarchived_files_leave_space_to_repack(cluster, drive_count):
     contents = write_single_copy_files(cluster, 200_000)
     assert len(list_used_tapes(cluster)) == 1
     request_id, pinned_paths = pin_recall_share(cluster)
     assert len(cluster.fill_buffer(bytes(50_000))) >= 11  # With at least 280 kB of pins, no node has 200 kB left.
     set_library_up(cluster, 0, True)
     with known_bugs.check_promise():
-        check_reclaim(cluster, contents, ["/data/0"], deadline_s)
+        check_reclaim(cluster, contents, ["/data/0"], 10)
     cluster.release(request_id, pinned_paths)
     check_rewritten_files(cluster, contents)
 
 
 @pytest.mark.settings(**SMALL_NODES, buffer_nodes=2)
 @DRIVE_COUNTS
-def test_buffer_that_fills_without_any_drive_leaves_space_to_repack_files_of_half_a_node(cluster, deadline_s):
+def test_buffer_that_fills_without_any_drive_leaves_space_to_repack_files_of_half_a_node(cluster, drive_count):
     contents = write_single_copy_files(cluster, 500_000)
     assert len(list_used_tapes(cluster)) == 1
     cluster.fill_buffer(bytes(50_000))
     set_library_up(cluster, 0, True)
     with known_bugs.check_promise():
-        check_reclaim(cluster, contents, ["/data/0"], deadline_s)
+        check_reclaim(cluster, contents, ["/data/0"], 10)
     check_rewritten_files(cluster, contents)
 
 

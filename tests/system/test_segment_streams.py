@@ -83,3 +83,20 @@ def test_copy_is_streamed_although_its_recall_job_is_in_a_pool_with_one_drive(cl
     deleted_content = contents.pop("/data/0")
     wait_until(lambda: count_tapes_containing(cluster, deleted_content) == 1, TIMEOUT_S, "the erase in library 0")
     check_rewritten_files(cluster, contents)
+
+
+@pytest.mark.settings(tape_servers=4, drives=4, idle_timeout_s=300)
+def test_write_mount_ends_when_the_server_of_its_stream_is_paused(cluster):
+    contents = write_single_copy_files(cluster, FILE_BYTES)
+    fill_buffer_nodes(cluster)
+    wait_until(lambda: get_copies(cluster, "/unarchived"))
+    with cluster.arm_fault_point("stream.after_block", "pause", role="tape") as pause:
+        cluster.run_fta("rm", "/data/0")
+        server = pause.wait_until_reached()
+        cluster.pause(server)
+        wait_until_no_mount(cluster)
+        wait_until(lambda: not cluster.query_catalog("SELECT 1 FROM archive_jobs WHERE is_repack"))
+        cluster.kill(server)
+    cluster.start(server)
+    wait_until_reclaimed(cluster, contents.pop("/data/0"))
+    check_rewritten_files(cluster, contents)

@@ -248,10 +248,15 @@ BEGIN
                           retry_at_s = get_time() + (request->'retry_delay_s')::float8
   WHERE file_id = id AND copy_number = (request->>'copy_number')::smallint AND bypass_index(mount_id) = mount.mount_id;
   PERFORM reconcile_files(unreadable_ids);  -- Drops the job if the file is lost.
-  -- A stream can find the last copy damaged. A replica or the next offer queues the job again.
+  -- An offered job ends with its stream, or if that finds the last copy damaged. A replica or an offer queues it again.
   DELETE FROM archive_jobs
   WHERE file_id = ANY (unreadable_ids) AND copy_number = (request->>'copy_number')::smallint
-        AND bypass_index(mount_id) IS NULL AND is_repack AND have_all_copies_failed(file_id);
+        AND bypass_index(mount_id) IS NULL AND is_repack
+        AND (have_all_copies_failed(file_id)
+             OR (describe_stream_source(file_id, copy_number) IS NULL
+                 AND NOT EXISTS (SELECT FROM replicas WHERE file_id = id)
+                 AND (SELECT bool_or(is_repacking) FROM tape_copies copy
+                      WHERE has_key(copy.file_id, id) AND copy.copy_number = archive_jobs.copy_number)));
   RETURN '{}';
 END $$;
 

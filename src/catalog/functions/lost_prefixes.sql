@@ -9,17 +9,6 @@ BEGIN
   RETURN have_all_copies_failed(segment.file_id);
 END $$;
 
--- Ends each loss that consists of the unreadable last trailer of a lost file. The segment's is_damaged records the same
--- fault, and the tail of a tape with an intact_length is not erased.
-CREATE FUNCTION clear_trailer_losses(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  UPDATE tapes SET intact_length = NULL, has_salvageable_data = false
-  WHERE has_any_key(tape_id, ARRAY(
-    SELECT tape_id FROM tapes
-    WHERE has_any_key(tape_id, tape_ids) AND has_salvageable_data AND intact_length = end_position - 1
-          AND is_last_file_lost(tape_id, end_position) AND NOT is_tape_disputed(tape_id) FOR UPDATE SKIP LOCKED));
-END $$;
-
 -- Narrows each repack that has only lost files left to the suffix after them, so that the tape is truncated there. That
 -- also applies if only an earlier tail follows them, because a repacking tape is not erased.
 CREATE FUNCTION keep_lost_prefixes(tape_ids int[]) RETURNS void LANGUAGE plpgsql AS $$

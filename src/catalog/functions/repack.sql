@@ -209,8 +209,7 @@ BEGIN
                           OR (is_retired AND CASE WHEN is_erased(tapes) THEN NOT is_retirement_complete
                                                   ELSE is_disabled OR NOT is_scratch END)) || disputed_ids;
   IF tape_ids = '{}' THEN RETURN make_item_count(0); END IF;
-  PERFORM check_tape_agreement(tape_ids), advance_retired_tapes(tape_ids), clear_trailer_losses(tape_ids),
-          keep_lost_prefixes(tape_ids);
+  PERFORM check_tape_agreement(tape_ids), advance_retired_tapes(tape_ids), keep_lost_prefixes(tape_ids);
   tape_ids := ARRAY(SELECT tape_id FROM tapes
                     WHERE has_any_key(tape_id, tape_ids)
                           AND CASE WHEN live_file_count = 0 THEN is_repacking OR NOT is_scratch
