@@ -27,3 +27,21 @@ and the two after it.
 **Impossible without a new installation step.** New machines with a copy of the secrets from before the first start, while no node runs, have exactly the inputs of the
 documented first installation. A flag that permits the creation would tell them apart, and would break every existing installation script. The first earlier node
 that starts halts such a catalog (R7). The test's case `old_secrets` is an expected failure.
+
+## Replacement machines with the recorded names
+
+**Found by** an independent black-box test of the operator's tools, run by a model.
+
+**Symptom.** Step 1 of the restore, on replacement machines with the lost members' names and addresses, created an empty catalog while the
+other machines were down. It acknowledged writes and answered 404 for every file. Its nodes then halted the restored catalog.
+
+**Cause.** The rule above let exactly the recorded members create a catalog. Their catalog still exists, in the backups.
+
+**Fix.** Any recorded list forbids the creation, and an empty member reads the record each time, not only at its start. A list is recorded only after
+a catalog has elected a primary, so an interrupted first start still finishes. Step 1 now uses `--catalog-only`, so that no node joins
+an empty catalog even with secrets from before the first start.
+
+**Cost.** A cluster of an inventory that is erased in order to start afresh needs new secrets.
+
+**Test.** `test_replacement_machine_with_the_lost_members_name_waits_for_the_restore`, `test_first_start_finishes_after_an_interruption`, and
+`test_recorded_members_that_are_all_empty_create_a_catalog_only_with_new_secrets`, which replaces a test that required the creation.

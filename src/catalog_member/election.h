@@ -15,7 +15,8 @@ class Election {
  public:
   static constexpr double kResignTimeoutS = 5;
   static constexpr std::string_view kCreationForbiddenReason =
-      "all members are empty, but the cluster has had a catalog; list its members, or run restore-catalog";
+      "all members are empty, but the cluster has had a catalog; list its members, or run restore-catalog; a new "
+      "cluster needs new secrets";
 
   // `incarnation` must be positive and far from all earlier ones, because it is incremented for each new copy.
   // `configured_names` are the members in the inventory, or in the MemberHistory if that has as many.

@@ -67,6 +67,7 @@ class Supervisor {
   Status handle_request(http::Exchange& exchange);
   void announce_role(const ElectionStatus& status);
   void check_reachability(const MemberStates& states);
+  bool has_catalog_existed() const;
   void report_state(const ExecutorState& state);
   MemberState get_member_state();
   bool should_replace_copy(const std::string& primary, int stall_count);
@@ -76,7 +77,6 @@ class Supervisor {
   const NodeConfig& node_;
   const MemberDirectory& directory_;
   const catalog::MemberHistory& history_;
-  bool forbids_creation_ = false;
   std::atomic<double> unreachable_since_s_ = INFINITY;
   Verifier verifier_;
   std::mutex mutex_;
@@ -95,10 +95,6 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
   catalog_server::ServerOptions server_options{config_, node_, make_superuser_parameters(members_, node_)};
   server_options.create_extension = catalog_server::make_liveness_factory(config_.settings);
   catalog_server_ = FTA_TRY(catalog_server::Server::start(std::move(server_options)));
-  // If the recorded members themselves are all empty, their catalog no longer exists.
-  const AddressBook recorded_members = FTA_TRY(history_.read_members());
-  forbids_creation_ = config_.forbids_catalog_creation ||
-                      (!recorded_members.empty() && recorded_members != catalog::list_member_addresses(config_));
   runner_ = FTA_TRY(ElectionRunner::start(members_, node_, directory_, history_, postgresql.is_new(),
                                           std::bind_front(&Supervisor::announce_role, this)));
   watchdog_.emplace(members_, node_, *runner_);
@@ -181,6 +177,12 @@ void Supervisor::check_reachability(const MemberStates& states) {
   }
 }
 
+// Members are recorded only after a catalog has elected a primary, so an interrupted first start can still finish.
+bool Supervisor::has_catalog_existed() const {
+  const Result<AddressBook> recorded_members = history_.read_members();
+  return config_.forbids_catalog_creation || !recorded_members || !recorded_members->empty();
+}
+
 void Supervisor::report_state(const ExecutorState& state) {
   ServerState server = state.server;
   // A server that only waits for a quorum, as during a clone, has not stalled.
@@ -188,7 +190,7 @@ void Supervisor::report_state(const ExecutorState& state) {
       std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS ||
       get_monotonic_s() > unreachable_since_s_ + kUnreachableTimeoutS;
   server.is_disk_full = directory_.is_disk_full();
-  server.forbids_creation = forbids_creation_;
+  server.forbids_creation = server.is_empty && has_catalog_existed();
   server.unreachable_names = watchdog_->list_unreachable_members();
   verifier_.record_copy_number(server.copy_number);
   server.is_verified = verifier_.get_state().is_verified;

@@ -243,6 +243,10 @@ def test_inventory_without_any_cluster_directory_does_not_become_an_empty_archiv
         wait_until(get_file_status)
         wait_until(lambda: hosts[0].put("/file", b"content").ok)
     with unmount(tmp_path, *names), run_hosts():
+        wait_until(lambda: "has had a catalog" in hosts[0].get_node("host0-catalog", True)["detail"])
+        assert get_file_status() is None
+    (tmp_path / "secrets/catalog-members.jsonl").unlink()  # The members now create a catalog.
+    with unmount(tmp_path, *names), run_hosts():
         wait_until(lambda: get_file_status() or "replace-disk" in hosts[0].get_node("host0-buffer", True)["detail"])
         assert get_file_status() is None
     with run_hosts():

@@ -181,11 +181,31 @@ def test_secrets_from_a_machine_without_a_member_prevent_a_second_catalog(make_c
     assert "has had a catalog" in site.start_member(3, "--wait", check=False).stderr
 
 
-def test_recorded_members_that_are_all_empty_create_a_catalog(make_cluster):
+def test_recorded_members_that_are_all_empty_create_a_catalog_only_with_new_secrets(make_cluster):
     site = Site(make_cluster, 173, [0])
     site.hosts[0].down()
-    site.hosts[0].replace_disk("host0-catalog", "empty")
+    shutil.rmtree(site.hosts[0].directory)
+    assert "has had a catalog" in site.start_member(0, "--wait", check=False).stderr
+    assert not list(site.hosts[0].directory.glob("*/postgresql*"))
+
+    site.hosts[0].down()
+    shutil.rmtree(site.hosts[0].directory)
+    shutil.rmtree(site.directory / "secrets")
+    run_fta("cluster", "create-secrets", site.directory / "secrets")
     site.start_member(0, "--wait")
+
+
+def test_first_start_finishes_after_an_interruption(make_cluster):
+    site = Site(make_cluster, 175, [])
+    site.write_inventory([0, 1, 2])
+    for index in (0, 1):
+        site.start_member(index)
+    wait_until(lambda: "1 have answered" in site.get_detail(0))
+    for index in (0, 1):
+        site.hosts[index].kill(f"host{index}-catalog")
+    for index in (0, 1):
+        site.start_member(index)
+    site.start_member(2, "--wait")
 
 
 def test_update_replaces_the_primary(make_cluster):

@@ -1,6 +1,7 @@
 """The files that the documented restore leaves on the members neither block nor override it."""
 
 import json
+import re
 import shutil
 
 import pytest
@@ -46,6 +47,25 @@ def test_restored_member_forgets_members_that_were_lost_with_their_machines(make
         inventory.start_host(3)  # Before the restored member.
     inventory.start_hosts()
     assert host.read_file("/file") == b"content"
+
+
+def test_replacement_machine_with_the_lost_members_name_waits_for_the_restore(make_cluster):
+    inventory = Inventory(make_cluster, 103, backup_nodes=1)
+    inventory.entries = {0: 'nodes = [{role = "catalog"}, {role = "scheduler"}]', 1: DATA_HOST, 2: DATA_HOST}
+    inventory.start_hosts()
+    inventory.hosts[1].write_file("/file", b"content")
+    for index in (2, 1, 0):
+        inventory.hosts[index].down()
+    host = inventory.hosts[0]
+    shutil.rmtree(host.directory)
+    inventory.start_host(0)
+    detail = wait_until(lambda: re.search("^primary$|restore-catalog", host.get_node("host0-catalog", True)["detail"]))
+    assert detail[0] != "primary"
+    host.down()
+    [backup_directory] = inventory.directory.glob("host*/host*-backup")
+    host.run_fta("cluster", "restore-catalog", "host0-catalog", "--from", backup_directory)
+    inventory.start_hosts()
+    assert inventory.hosts[1].read_file("/file") == b"content"
 
 
 def test_replacement_of_an_unreachable_catalog_creates_no_second_one(make_cluster):
