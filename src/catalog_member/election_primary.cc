@@ -31,7 +31,8 @@ Order Election::advance_primary() {
   });
   if (is_reachable()) reachable_at_s_ = now_s_;
   // An impaired primary still commits, but may be unable to vote or to supply its WAL after it has resigned.
-  const bool is_impaired = server_.is_disk_full || now_s_ > reachable_at_s_ + kUnreachableTimeoutS;
+  const bool is_impaired =
+      server_.is_disk_full || server_.has_unreadable_wal || now_s_ > reachable_at_s_ + kUnreachableTimeoutS;
   const auto is_other_voter = [&](const ElectionStatus& member) {
     return member.name != name_ && member.is_caught_up && member.is_running;
   };

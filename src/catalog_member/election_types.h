@@ -106,8 +106,9 @@ struct ServerState {
   bool is_empty = false;       // It has no copy, or an unfinished one.
   bool is_verified = false;
   bool is_disk_full = false;
-  bool forbids_creation = false;  // The cluster has had a catalog, so empty members must wait for it or its restore.
-  bool is_stalled = false;        // As the primary, it no longer serves requests.
+  bool has_unreadable_wal = false;  // As the primary, it has repeatedly failed to read WAL that it had written.
+  bool forbids_creation = false;    // The cluster has had a catalog, so empty members must wait for it or its restore.
+  bool is_stalled = false;          // As the primary, it no longer serves requests.
   // Exact once a fence is done, except that it is an upper bound if the server cannot run. Otherwise a lower bound.
   WalPosition position;
   std::vector<std::string> unreachable_names;  // See ElectionStatus.

@@ -23,6 +23,11 @@ LogFinding classify_log_line(std::string_view line) {
   if (!is_corrupt && !is_io_error && !line.starts_with("XX002 ") && !line.starts_with("58P01 ")) {
     return LogFinding::none;
   }
+  if (message.starts_with("could not read from log segment") ||
+      (is_io_error && (message.starts_with("could not open file \"pg_wal/") ||
+                       message.starts_with("could not read file \"pg_wal/")))) {
+    return LogFinding::wal_read_error;
+  }
   const bool has_wrong_checksum =
       message.starts_with("invalid page in block") || message.starts_with("checksum verification failure");
   const bool is_damage =
@@ -42,7 +47,8 @@ Result<std::unique_ptr<ServerLog>> ServerLog::start(Verifier& verifier) {
       std::cerr << line + '\n';
       const LogFinding finding = classify_log_line(line);
       if (finding == LogFinding::damage) verifier.record_damage(line.substr(line.find("] ") + 2));
-      if (finding == LogFinding::suspicion) verifier.request_pass();
+      if (finding == LogFinding::suspicion || finding == LogFinding::wal_read_error) verifier.request_pass();
+      if (finding == LogFinding::wal_read_error) ++self.wal_read_error_count_;
       if (finding == LogFinding::wal_wait) ++self.wal_wait_count_;
     }
   });

@@ -14,9 +14,10 @@ inline constexpr const char* kLogLinePrefix = "%e %m [%p] ";
 
 enum class LogFinding {
   none,
-  suspicion,  // A corruption or I/O error, which a concurrent change of the schema can cause too.
-  damage,     // A report of the page guard, a wrong checksum, or a page that the disk cannot read.
-  wal_wait,   // Replay has reached the end of the WAL that it can get.
+  suspicion,       // A corruption or I/O error, which a concurrent change of the schema can cause too.
+  damage,          // A report of the page guard, a wrong checksum, or a page that the disk cannot read.
+  wal_wait,        // Replay has reached the end of the WAL that it can get.
+  wal_read_error,  // The disk cannot read a WAL segment or a timeline history.
 };
 
 LogFinding classify_log_line(std::string_view line);
@@ -32,12 +33,16 @@ class ServerLog {
   int get_descriptor() const { return write_descriptor_; }
   // The number of LogFinding::wal_wait so far.
   int64_t get_wal_wait_count() const { return wal_wait_count_; }
+  // The number of LogFinding::wal_read_error since the last reset.
+  int64_t get_wal_read_error_count() const { return wal_read_error_count_; }
+  void reset_wal_read_error_count() { wal_read_error_count_ = 0; }
 
  private:
   ServerLog() = default;
 
   int write_descriptor_ = -1;
   std::atomic<int64_t> wal_wait_count_ = 0;
+  std::atomic<int64_t> wal_read_error_count_ = 0;
   std::jthread reader_;
 };
 

@@ -20,6 +20,17 @@ TEST(ServerLog, FindsAWaitForWal) {
   EXPECT_EQ(classify_message("00000", "LOG:  waiting for WAL to become available at 0/9002000"), LogFinding::wal_wait);
 }
 
+TEST(ServerLog, FindsUnreadableWal) {
+  for (const char* message : {"could not read from log segment 000000010000000000000003, offset 0: Input/output error",
+                              "could not open file \"pg_wal/000000010000000000000003\": Input/output error",
+                              "could not read file \"pg_wal/00000002.history\": Input/output error"}) {
+    EXPECT_EQ(classify_message("58030", std::string("ERROR:  ") + message), LogFinding::wal_read_error);
+    EXPECT_EQ(classify_message("P0001", std::string("ERROR:  ") + message), LogFinding::none);
+  }
+  EXPECT_EQ(classify_message("58P01", "ERROR:  could not open file \"pg_wal/00000002.history\""),
+            LogFinding::suspicion);
+}
+
 TEST(ServerLog, UserTextIsNoReport) {
   EXPECT_EQ(classify_message("P0001", "ERROR:  waiting for WAL to become available"), LogFinding::none);
   EXPECT_EQ(classify_message("P0001", "ERROR:  invalid page in block 3"), LogFinding::none);

@@ -22,6 +22,7 @@ namespace {
 
 constexpr size_t kMaxRequestBytes = 1 << 16;
 constexpr double kUnreachableTimeoutS = 10;
+constexpr int kMaxWalReadErrorCount = 1;  // In one term. There is no time window, because a failing read can be slow.
 
 using MemberStates = std::map<std::string, MemberState>;
 
@@ -68,7 +69,7 @@ class Supervisor {
   void announce_role(const ElectionStatus& status);
   void check_reachability(const MemberStates& states);
   bool has_catalog_existed() const;
-  void report_state(const ExecutorState& state);
+  void report_state(ServerLog& log, const ExecutorState& state);
   MemberState get_member_state();
   bool should_replace_copy(const std::string& primary, int stall_count);
 
@@ -110,16 +111,16 @@ Status Supervisor::supervise_member(const std::stop_token& stop) {
                                                   [&](http::Exchange& exchange) { return handle_request(exchange); }));
   const std::jthread tls_watcher =
       watch_tls_copies(directory_, *server, std::bind_front(&Verifier::set_tls_alarm, &verifier_));
-  return OrderExecutor(
-             members_, directory_, postgresql, *runner_,
-             {std::bind_front(&Supervisor::report_state, this), std::bind_front(&Supervisor::should_replace_copy, this),
-              [this] {
-                return std::ranges::any_of(members_.get_states(), [](const auto& entry) {
-                  return !entry.second.verification.dispute.empty();
-                });
-              },
-              [&] { return log->get_wal_wait_count(); }, [this] { return watchdog_->take_fault(); },
-              std::bind_front(&WalTransfer::fetch_wal_files, &*wal_transfer_)})
+  return OrderExecutor(members_, directory_, postgresql, *runner_,
+                       {std::bind_front(&Supervisor::report_state, this, std::ref(*log)),
+                        std::bind_front(&Supervisor::should_replace_copy, this),
+                        [this] {
+                          return std::ranges::any_of(members_.get_states(), [](const auto& entry) {
+                            return !entry.second.verification.dispute.empty();
+                          });
+                        },
+                        [&] { return log->get_wal_wait_count(); }, [this] { return watchdog_->take_fault(); },
+                        std::bind_front(&WalTransfer::fetch_wal_files, &*wal_transfer_)})
       .execute_orders(stop);
 }
 
@@ -183,13 +184,15 @@ bool Supervisor::has_catalog_existed() const {
   return config_.forbids_catalog_creation || !recorded_members || !recorded_members->empty();
 }
 
-void Supervisor::report_state(const ExecutorState& state) {
+void Supervisor::report_state(ServerLog& log, const ExecutorState& state) {
   ServerState server = state.server;
   // A server that only waits for a quorum, as during a clone, has not stalled.
   server.is_stalled =
       std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS ||
       get_monotonic_s() > unreachable_since_s_ + kUnreachableTimeoutS;
   server.is_disk_full = directory_.is_disk_full();
+  if (state.order.kind != OrderKind::lead) log.reset_wal_read_error_count();
+  server.has_unreadable_wal = log.get_wal_read_error_count() > kMaxWalReadErrorCount;
   server.forbids_creation = server.is_empty && has_catalog_existed();
   server.unreachable_names = watchdog_->list_unreachable_members();
   verifier_.record_copy_number(server.copy_number);

@@ -1,0 +1,18 @@
+# X216: an unreadable sector of the primary's WAL stopped all requests
+
+**Found by** an independent black-box test of the core, run by a model.
+
+**Symptom.** One sector of the primary's current WAL segment returned EIO. Once both backup nodes had reconnected, no request was answered
+until an operator ran `switchover`.
+
+**Cause.** `pg_receivewal` streams a segment again from its start, and failed at that sector each time. The standbys were past it, so the probes
+committed and the primary saw progress. The error in PostgreSQL's log only requested a verification pass, which reads no WAL.
+
+**Fix.** Two failed reads of WAL in one term impair the primary, as a full disk does: it resigns if the others can elect without it.
+That also covers a segment that cannot be opened, and a timeline history. There is no time window, because a disk can take many seconds to fail a read.
+
+**Cost.** Two transient read errors in one term cause a failover.
+
+**Limit.** A sole member, or a primary without which the others cannot elect, keeps leading, because no other member could supply the segment as the primary.
+
+**Test.** `test_primary_resigns_if_it_cannot_read_the_segment_that_a_backup_node_streams`, and `ServerLog.FindsUnreadableWal`.
