@@ -68,13 +68,14 @@ struct TapeInfo {
   int write_failure_count = 0;            // Write and erase sessions that failed since a segment was last recorded.
   bool is_foreign = false;                // See ReportForeignCartridge.
   std::optional<std::string> scan_error;  // See ReportScanError.
+  bool has_salvageable_data = false;      // See ReportTapeLoss.
   FTA_FIELDS(TapeInfo, tape_id, name, library_id, pool_id, capacity_bytes, generation, truncated_lengths,
              past_end_positions, end_position, live_file_count, live_bytes, dead_bytes, detached_bytes, max_file_bytes,
              is_scratch, is_full, is_repacking, is_disabled, is_disputed, intact_length, oldest_delete_at_s,
              tail_since_s, retry_at_s, failed_drive_id, verified_at_s, verify_position, first_dead_position,
              repack_position, prefix_delete_at_s, last_purge_at_s, is_retired, last_purge_uptime_s,
              oldest_delete_uptime_s, tail_since_uptime_s, has_read_backs, is_repack_requested, lost_bytes,
-             failed_drive_ids, write_failure_count, is_foreign, scan_error)
+             failed_drive_ids, write_failure_count, is_foreign, scan_error, has_salvageable_data)
 
   int64_t get_label_generation() const { return generation - std::ssize(truncated_lengths); }
 };
@@ -380,7 +381,9 @@ struct ReportTapeLoss {
   int64_t intact_length = 0;
   bool has_salvageable_data = false;       // Only the label or a trailer is unreadable; the segments may be intact.
   std::optional<Incarnation> incarnation;  // Of a tape server. Fails with `fenced` if it is revoked.
-  FTA_FIELDS(ReportTapeLoss, tape_id, generation, intact_length, has_salvageable_data, incarnation)
+  // The cartridge of a lost tape is complete again. Its copies stay unhealthy, but are no longer absent or wrong.
+  bool has_returned = false;
+  FTA_FIELDS(ReportTapeLoss, tape_id, generation, intact_length, has_salvageable_data, incarnation, has_returned)
 };
 
 // The cartridge has data beyond its record, as when an old disk brings back an erased tail. Orders its erasure, unless

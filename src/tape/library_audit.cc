@@ -46,6 +46,17 @@ Result<int64_t> get_end_of_data(const LibraryConfig& library, const TapeInfo& ta
   return read_optional_file(get_tape_path(library.directory, tape.name), int64_t{0}, std::mem_fn(&File::get_size));
 }
 
+// True if the catalog records copies of `tape` as absent, but its cartridge has the recorded label and length again.
+bool has_cartridge_returned(const node::NodeContext& context, const LibraryConfig& library, const TapeInfo& tape) {
+  if (!tape.intact_length || tape.has_salvageable_data || tape.live_file_count == 0) return false;
+  const Result<CartridgeState> state =
+      read_optional_file(get_memory_path(library.directory, tape.name), CartridgeState{}, read_cartridge_state);
+  const Result<CartridgeReader> reader = CartridgeReader::open(get_tape_path(library.directory, tape.name));
+  return state && state->memory && reader &&
+         reader->get_label() == Label{context.config.cluster_id, tape.tape_id, tape.get_label_generation()} &&
+         get_intact_length(get_end_of_data(library, tape).value_or(0), state->memory, tape) >= tape.end_position;
+}
+
 Status report_tail(node::NodeContext& context, const LibraryConfig& library, const TapeInfo& tape) {
   const int64_t end_of_data = get_end_of_data(library, tape).value_or(0);
   if (end_of_data > tape.end_position && !tape.tail_since_s) {
@@ -217,6 +228,11 @@ Status scan_library(node::NodeContext& context, const LibraryConfig& library) {
       return resolve_catalog_conflict(context, tape.tape_id, finding);
     }
     if (finding.kind == Kind::inaccessible) spdlog::error("cannot scan tape {}: {}", tape.name, finding.detail);
+    if (finding.kind == Kind::consistent && has_cartridge_returned(context, library, tape)) {
+      spdlog::info("the cartridge of lost tape {} is complete again", tape.name);
+      FTA_TRY(context.get_catalog().call(catalog::ReportTapeLoss{tape.tape_id, tape.generation, *tape.intact_length,
+                                                                 true, incarnation, /*has_returned=*/true}));
+    }
     if (finding.kind == Kind::consistent || finding.kind == Kind::inaccessible) {
       return report_tail(context, library, tape);
     }

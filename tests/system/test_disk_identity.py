@@ -104,6 +104,24 @@ def test_batch_in_flight_during_an_unmount_reaches_the_real_disk(cluster):
     check_recall_from_first_library(cluster, contents)
 
 
+def test_files_are_no_longer_lost_once_their_replaced_libraries_return(cluster):
+    contents = write_evicted_files(cluster)
+    cluster.down()
+    with unmount(cluster.directory, *LIBRARIES):
+        for name in LIBRARIES:
+            replace_disk(cluster, name)
+        cluster.up().wait_for_locality(list(contents), ["LOST"])
+        wait_until(lambda: cluster.query_catalog("SELECT 1 FROM segments WHERE has_wrong_data"))
+        cluster.run_fta("drive", "down", "--all")
+        cluster.down()
+    for name in LIBRARIES:
+        replace_disk(cluster, name)
+    cluster.up().wait_for_locality(list(contents), ["UNAVAILABLE"])
+    cluster.run_fta("drive", "up", "--all")
+    check_repair(cluster, contents)
+    assert cluster.recall(list(contents)) == contents
+
+
 def test_replaced_library_is_rewritten_and_its_previous_disk_is_refused(cluster):
     contents = write_evicted_files(cluster, "/early")
     previous_disk = cluster.library_directories[0].rename(cluster.directory / "previous")

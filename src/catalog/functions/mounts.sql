@@ -209,10 +209,30 @@ BEGIN
   ON CONFLICT (tape_id) DO UPDATE SET start_position = 0, sweep_count = 0, resume_at_uptime_s = 0;
 END $$;
 
+-- See ReportTapeLoss::has_returned. Reads beyond the end of the short cartridge had found wrong data.
+CREATE FUNCTION record_tape_return(id int, reported_generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  file_ids bigint[] := lock_files(ARRAY(SELECT file_id FROM segments WHERE tape_id = id AND has_wrong_data));
+  lost_position bigint;
+BEGIN
+  UPDATE tapes SET has_salvageable_data = true
+  WHERE has_key(tape_id, id) AND generation = reported_generation AND intact_length IS NOT NULL
+        AND NOT has_salvageable_data
+  RETURNING intact_length INTO lost_position;
+  IF NOT FOUND THEN RETURN; END IF;
+  UPDATE segments SET has_wrong_data = false
+  WHERE file_id = ANY (file_ids) AND bypass_index(tape_id) = id AND position + length > lost_position;
+  PERFORM start_sweep(id);
+END $$;
+
 CREATE FUNCTION report_tape_loss(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE new_length bigint := request->>'intact_length';
 BEGIN
   IF is_reporter_fenced(request) THEN RETURN make_fenced_error('incarnation'); END IF;
+  IF request @> '{"has_returned": true}' THEN
+    PERFORM record_tape_return((request->>'tape_id')::int, (request->>'generation')::bigint);
+    RETURN '{}';
+  END IF;
   -- An old disk can hold deleted files that no total counts, so the tape is due for an erase even if it is scratch.
   -- An intact prefix stays where it is, because its pool may have no other space for it.
   UPDATE tapes
