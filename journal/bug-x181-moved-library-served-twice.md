@@ -35,3 +35,6 @@ under an alarm, and the command must be repeated once the catalog is up. It read
 
 The tests are `test_replace_disk_from_before_a_move_does_not_admit_the_former_machine` and the three that follow it. One of them replaces
 a test that expected a superseded directory to be accepted while the catalog was down.
+
+Another independent test found that an unused replacement, although superseded, kept its machine from accepting the current directory when that was copied back.
+The pending replacement now has its generation, and a directory of a later one ends it. If the catalog was down at the command, the alarm asks for another `replace-disk`.

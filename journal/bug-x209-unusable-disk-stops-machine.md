@@ -12,3 +12,6 @@ After an exit, `up` also probes the disks of buffer and backup nodes. Any other 
 **Cost.** None.
 
 **Test.** `test_unusable_replica_store_keeps_only_its_node_down`.
+
+**Follow-up.** An independent test of the fix, run by a model, found that an I/O error on `node.lock` still failed `up`, because the node exits before its role starts.
+After an exit, `up` now opens that file too. The test is `test_unusable_lock_file_keeps_only_its_node_down`.

@@ -12,3 +12,7 @@ The hang was injected with a preloaded library.
 **Cost.** One fork for each probe. A hung cluster directory still blocks every command. A process in uninterruptible sleep makes `down` fail after 60 s.
 
 **Test.** `test_hung_disk_does_not_block_the_start_of_other_nodes`.
+
+**Follow-up.** An independent test of the fix, run by a model, found that with TLS `up` blocked while it copied the certificates to a running member's hung disk.
+A child process now copies them. After 20 s `up` fails, and the nodes that it started keep running. The test is
+`test_hung_disk_of_a_running_member_does_not_block_up_under_tls`.

@@ -6,5 +6,9 @@
 
 **Cause.** `up` replaces `ftad.json` and `cluster.json`, which has the process ids, through temporary files.
 
-**Still open.** No fix has been tried. The expected failure is
-`test_node_restarts_while_the_cluster_directory_is_full`.
+**Fix.** If there is no space for the temporary file, an unchanged `ftad.json` stays as it is, and `cluster.json` is overwritten in place with one write.
+
+**Cost.** That write is not atomic for a concurrent reader. A changed configuration, a first start, or a `cluster.json` that grows into another block still needs space,
+as does any overwrite on a copy-on-write file system.
+
+**Test.** `test_node_restarts_while_the_cluster_directory_is_full`.

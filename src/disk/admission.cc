@@ -85,6 +85,17 @@ int64_t read_generation(const Disk& disk) {
   return stored ? stored->generation : 0;
 }
 
+// Returns the disk_id in `replacement`, the content of disk.replacement_path. The catalog's generation at that
+// `replace-disk` follows it, if it was known. A directory that has been admitted since ends the replacement.
+Result<std::string> get_replacement_id(const Result<std::string>& replacement, int64_t stored_generation) {
+  const size_t separator = replacement ? replacement->find(' ') : std::string::npos;
+  if (separator == std::string::npos) return replacement;
+  if (stored_generation > std::atoll(replacement->c_str() + separator)) {
+    return make_error(ErrorCode::not_found, "the replacement is superseded");
+  }
+  return replacement->substr(0, separator);
+}
+
 // Only the recorded machine may serve a directory of an earlier generation: its first start can have been interrupted
 // before store_generation, or the directory is an older copy that has replaced the current one.
 Status check_generation(const Disk& disk, const std::string& machine, int64_t stored_generation,
@@ -139,8 +150,9 @@ std::string describe_machine(const NodeConfig& node, const fs::path& cluster_dir
 // server's partial progress never looks like a missing disk to another.
 Result<Admission> admit_disk(const Disk& disk, const std::string& machine, const fs::path& data_directory,
                              catalog::Catalog& catalog) {
-  const Result<std::string> replacement_id = read_file(disk.replacement_path);
+  const Result<std::string> replacement = read_file(disk.replacement_path);
   const int64_t stored_generation = read_generation(disk);
+  const Result<std::string> replacement_id = get_replacement_id(replacement, stored_generation);
   const catalog::DiskRecord record = FTA_TRY(catalog.call(catalog::LookUpDisk{disk.owner}));
   const Status first_identity_status = check_first_identity(disk, record);
   std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk));
@@ -172,7 +184,7 @@ Result<Admission> admit_disk(const Disk& disk, const std::string& machine, const
     }
     FTA_TRY(sync_directory(disk.directory));
   }
-  if (replacement_id) FTA_TRY(remove_file(disk.replacement_path));
+  if (replacement) FTA_TRY(remove_file(disk.replacement_path));
   if (const Status status = create_usage_marker(disk); !status) {  // The secrets directory can be read-only.
     spdlog::warn("only the catalog records that {} has a disk: {}", disk.owner.name, status.error().message);
   }
@@ -180,7 +192,8 @@ Result<Admission> admit_disk(const Disk& disk, const std::string& machine, const
 }
 
 Status check_disk_presence(const Disk& disk, const std::string& machine, const catalog::DiskRecord& record) {
-  const Result<std::string> replacement_id = read_file(disk.replacement_path);
+  const Result<std::string> replacement_id =
+      get_replacement_id(read_file(disk.replacement_path), read_generation(disk));
   if (const std::optional<std::string> disk_id = FTA_TRY(read_disk_id(disk))) {
     FTA_TRY(check_disk_id(disk, *disk_id, replacement_id, record.disk_id));
     return check_generation(disk, machine, read_generation(disk), record);
@@ -203,8 +216,11 @@ Status accept_replacement(const Disk& disk, const std::vector<Disk>& local_disks
     if (existing_id.error().code != ErrorCode::corrupt) return tl::unexpected(existing_id.error());
     FTA_TRY(remove_file(disk.directory / disk.get_identity_file_name()));
   }
-  FTA_TRY(replace_file(disk.replacement_path, FTA_TRY(create_disk_id(disk))));
-  if (generation <= read_generation(disk)) return {};
+  const int64_t stored_generation = read_generation(disk);
+  std::string replacement = FTA_TRY(create_disk_id(disk));
+  if (generation > 0) replacement += fmt::format(" {}", std::max(generation, stored_generation));
+  FTA_TRY(replace_file(disk.replacement_path, replacement));
+  if (generation <= stored_generation) return {};
   FTA_TRY(store_generation(disk, generation));
   return sync_directory(disk.directory);
 }

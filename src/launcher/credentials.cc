@@ -39,6 +39,18 @@ Result<int64_t> fetch_revocation_version(const ClusterConfig& config, const std:
   return 0;
 }
 
+// A hung disk must not block the caller, which holds the lock of the cluster directory.
+Status update_member_copies(const NodeConfig& node, const Result<http::TlsContents>& files) {
+  constexpr double kTimeoutS = 20;
+  const auto update_copies = [&] { return catalog_member::update_tls_copies(node.data_directory, files); };
+  const std::optional<int> exit_status = run_disk_task([&] { return update_copies() ? 0 : 1; }, kTimeoutS);
+  if (!exit_status) {
+    return make_error(ErrorCode::timeout, "cannot copy the TLS files to {} within {} s", node.data_directory,
+                      kTimeoutS);
+  }
+  return *exit_status == 0 ? Status() : update_copies();  // The repeat yields the error.
+}
+
 }  // namespace
 
 Status copy_member_certificates(Host& host) {
@@ -49,9 +61,8 @@ Status copy_member_certificates(Host& host) {
     const auto local = std::ranges::find(host.get_status().nodes, node.name, &NodeStatus::name);
     if (local == host.get_status().nodes.end()) continue;
     const Result<http::TlsContents> files = http::read_usable_tls_files(settings, node);
-    const Status status = node.role == Role::catalog && local->pid != 0
-                              ? catalog_member::update_tls_copies(node.data_directory, files)
-                              : files.map([](const auto&) {});
+    const Status status = node.role == Role::catalog && local->pid != 0 ? update_member_copies(node, files)
+                                                                        : files.map([](const auto&) {});
     if (outcome) outcome = status;
   }
   return outcome;

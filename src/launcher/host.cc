@@ -13,6 +13,7 @@
 #include "catalog/membership.h"
 #include "common/clock.h"
 #include "common/json.h"
+#include "common/settings.h"
 #include "disk/attachment.h"
 #include "launcher/topology.h"
 
@@ -48,36 +49,29 @@ int write_test_file(std::filesystem::path directory, bool should_sync) {
   return error_number;
 }
 
-// Returns the result of write_test_file, or 0 after a timeout. It runs in a child without descriptors, because a
-// thread that waits for a hung disk would keep this process from exiting.
-int probe_disk(const std::filesystem::path& directory, bool should_sync) {
-  constexpr double kTimeoutS = 5;
-  const pid_t pid = ::fork();
-  if (pid < 0) return write_test_file(directory, should_sync);
-  if (pid == 0) {
-    ::close_range(0, ~0U, 0);
-    ::_exit(write_test_file(directory, should_sync));
-  }
-  int status = 0;
-  for (const double deadline_s = get_monotonic_s() + kTimeoutS; ::waitpid(pid, &status, WNOHANG) == 0;
-       sleep_for(0.001)) {
-    if (get_monotonic_s() < deadline_s) continue;
-    ::kill(pid, SIGKILL);
-    return 0;
-  }
-  return WIFEXITED(status) ? WEXITSTATUS(status) : 0;
-}
-
 // Returns why the disk of a stopped `node` cannot store the files that the node writes at its start, or "". A hung
 // disk, and errors that are not the disk's, such as EACCES, are left to the node. Buffer and backup nodes wait for
 // their disks, so they are probed only if `has_exited`, which adds a sync.
 std::string find_disk_fault(const NodeStatus& node, bool has_exited) {
   if (node.pid != 0 || (!has_exited && (node.role == Role::buffer || node.role == Role::backup))) return "";
-  const int error_number = probe_disk(node.data_directory, has_exited);
+  constexpr double kTimeoutS = 5;
+  const int error_number =
+      run_disk_task([&] { return write_test_file(node.data_directory, has_exited); }, kTimeoutS).value_or(0);
   if (error_number == EROFS) return fmt::format("{} {} is read-only", kDiskFaultPrefix, node.data_directory);
   if (error_number != ENOSPC && error_number != EDQUOT && error_number != EIO && error_number != EUCLEAN) return "";
   return fmt::format("{} {} is not writable: {}", kDiskFaultPrefix, node.data_directory,
                      std::generic_category().message(error_number));
+}
+
+// Returns "" unless the disk keeps a stopped `node` from opening its node.lock.
+std::string find_lock_file_fault(const NodeStatus& node) {
+  if (node.pid != 0) return "";
+  const std::string path = node.data_directory + "/node.lock";
+  const int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
+  const int error_number = descriptor < 0 ? errno : 0;
+  if (descriptor >= 0) ::close(descriptor);
+  if (error_number != EIO && error_number != EUCLEAN && error_number != EISDIR) return "";
+  return fmt::format("{} {} is unusable: {}", kDiskFaultPrefix, path, std::generic_category().message(error_number));
 }
 
 // Returns "" unless the node.json of a stopped `node` exists, but the node cannot use it.
@@ -101,7 +95,51 @@ std::string find_state_file_fault(const NodeStatus& node, const std::vector<Node
                      kDiskFaultPrefix, state.error().message);
 }
 
+// On a full file system, succeeds if the file already has `config`.
+Status write_config_file(const std::filesystem::path& directory, const ClusterConfig& config) {
+  Status status = save_cluster_config(directory / Host::kConfigFile, config);
+  if (status || status.error().code != ErrorCode::buffer_full) return status;
+  const Result<ClusterConfig> stored = read_cluster_config(directory);
+  const bool is_unchanged = stored && to_json(*stored) == to_json(config) &&
+                            list_settings(stored->settings) == list_settings(config.settings);
+  return is_unchanged ? Status() : status;
+}
+
+// On a full file system, overwrites the file in place, with a single write into allocated blocks.
+Status write_status_file(const std::filesystem::path& directory, const ClusterStatus& cluster_status) {
+  const std::filesystem::path path = directory / Host::kStatusFile;
+  std::string text = format_json(cluster_status) + "\n";
+  Status status = replace_file(path, text);
+  if (status || status.error().code != ErrorCode::buffer_full) return status;
+  const Result<File> file = File::open(path, O_WRONLY);
+  if (!file) return status;
+  const int64_t size = FTA_TRY(file->get_size());
+  if (std::ssize(text) > size && ::fallocate(file->get_descriptor(), FALLOC_FL_KEEP_SIZE, 0, std::ssize(text)) != 0) {
+    return status;
+  }
+  text.resize(std::max(std::ssize(text), size), ' ');
+  FTA_TRY(file->write_at(0, text));
+  return file->sync();
+}
+
 }  // namespace
+
+std::optional<int> run_disk_task(const std::function<int()>& task, double timeout_s) {
+  const pid_t pid = ::fork();
+  if (pid < 0) return task();
+  if (pid == 0) {
+    ::close_range(0, ~0U, 0);
+    ::_exit(task());
+  }
+  int status = 0;
+  for (const double deadline_s = get_monotonic_s() + timeout_s; ::waitpid(pid, &status, WNOHANG) == 0;
+       sleep_for(0.001)) {
+    if (get_monotonic_s() < deadline_s) continue;
+    ::kill(pid, SIGKILL);
+    return std::nullopt;
+  }
+  return WIFEXITED(status) ? std::optional(WEXITSTATUS(status)) : std::nullopt;
+}
 
 Result<std::string> get_admin_token(const ClusterConfig& config, const std::string& previous_token,
                                     std::optional<int64_t> revocation_version) {
@@ -175,8 +213,8 @@ Result<Host> Host::create(const std::filesystem::path& directory, const ClusterC
     status.library_directories.push_back(library.directory);
   }
   FTA_TRY(create_synced_directories(directory / "logs"));
-  FTA_TRY(save_cluster_config(directory / kConfigFile, config));
-  FTA_TRY(replace_file(directory / kStatusFile, format_json(status) + "\n"));
+  FTA_TRY(write_config_file(directory, config));
+  FTA_TRY(write_status_file(directory, status));
   return open(directory);
 }
 
@@ -215,6 +253,7 @@ bool Host::record_start_fault(const NodeStatus& node) const {
   const std::filesystem::path alarm_path = disk::get_alarm_path(directory_, node.name);
   if (node.pid == 0 && read_file(alarm_path).value_or("").starts_with(kDiskFaultPrefix)) return true;
   std::string fault = find_disk_fault(node, /*has_exited=*/true);
+  if (fault.empty()) fault = find_lock_file_fault(node);
   if (fault.empty()) fault = find_state_file_fault(node, status_.nodes, config_.cluster_id);
   return !fault.empty() && replace_file(alarm_path, fault);
 }
@@ -257,7 +296,7 @@ Status Host::kill_orphan_processes() const {
   return kill_processes(tags);
 }
 
-Status Host::save_status() const { return replace_file(directory_ / kStatusFile, format_json(status_) + "\n"); }
+Status Host::save_status() const { return write_status_file(directory_, status_); }
 
 Status Host::start_node(NodeStatus& node, const std::vector<int>& inherited_descriptors) const {
   if (has_moved_) {

@@ -8,6 +8,10 @@
 
 namespace fta::launcher {
 
+// Returns the result of `task`, from 0 to 255, or nullopt after timeout_s or a crash. It runs in a child without
+// descriptors, because a thread that waits for a hung disk would keep this process from exiting.
+std::optional<int> run_disk_task(const std::function<int()>& task, double timeout_s);
+
 inline constexpr const char* kAdminSubject = "admin";
 
 // Returns `previous_token` if its key is still accepted, so that clients can go on using it, or else a new token.

@@ -8,9 +8,9 @@ import subprocess
 import pytest
 
 import harness
-import known_bugs
 from inventory_harness import Inventory
 from test_disk_identity import get_disk_alarms, replace_disk, unmount, wait_for_disk_alarms
+from test_launcher import create_certificate
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 
@@ -161,6 +161,18 @@ def test_unusable_replica_store_keeps_only_its_node_down(cluster, damaged_name):
     assert cluster.up("--wait").get_node("buffer-2", True)["pid"]
 
 
+def test_unusable_lock_file_keeps_only_its_node_down(cluster):
+    names = ["buffer-2", "scheduler-1", "tape-0"]
+    cluster.down()
+    for name in names:
+        path = cluster.get_data_directory(name) / "node.lock"
+        path.unlink()
+        path.mkdir()
+    cluster.up().write_file("/file", b"content")
+    assert {node["name"]: "node.lock is unusable" in node["detail"]
+            for node in cluster.get_nodes(is_current=True) if not node["pid"]} == dict.fromkeys(names, True)
+
+
 def start_first_host(make_cluster):
     """The other hosts stay down, so the nodes wait for the catalog."""
     inventory = Inventory(make_cluster, 176, backup_nodes=0)
@@ -177,9 +189,17 @@ def test_hung_disk_does_not_block_the_start_of_other_nodes(make_cluster, tmp_pat
     assert host.get_node("host0-scheduler", True)["pid"]
 
 
+def test_hung_disk_of_a_running_member_does_not_block_up_under_tls(make_cluster, tmp_path):
+    cluster = make_cluster()
+    cluster.up(catalog_members=1, **create_certificate(tmp_path, ["127.0.0.1"]))
+    environment = compile_disk_fault(HUNG_DISK_SOURCE, cluster.get_data_directory("catalog-0"), tmp_path)
+    result = cluster.run_fta("cluster", "up", env=environment, timeout_s=60, check=False)
+    assert "cannot copy the TLS files" in result.stderr
+    assert all(node["pid"] for node in cluster.get_nodes(is_current=True))
+
+
 @needs_mount_namespace
-@known_bugs.expect_failure("X211: `up` starts no node while the cluster directory's file system is full")
-def test_node_restarts_while_the_cluster_directory_is_full(make_cluster):
+def test_node_restarts_while_the_cluster_directory_is_full(make_cluster, tmp_path):
     inventory = Inventory(make_cluster, 176, backup_nodes=0)
     inventory.entries[3] = 'nodes = [{role = "buffer", data_directory = "../buffer"}]'
     inventory.write_file()
@@ -191,9 +211,11 @@ def test_node_restarts_while_the_cluster_directory_is_full(make_cluster):
         "$0" cluster up --inventory "$2" --host host3
         "$0" cluster kill --dir "$1" host3-buffer
         cat /dev/zero > "$1/filler" 2> /dev/null || echo filled
-        "$0" cluster up --inventory "$2" --host host3"""
-    result = subprocess.run(["unshare", "--mount", "sh", "-c", script, program, directory, inventory.path],
-                            capture_output=True, text=True)
-    assert "filled" in result.stdout and (result.returncode == 0 or "No space left" in result.stderr), result
-    with known_bugs.check_promise():
-        assert result.returncode == 0, result.stderr
+        "$0" cluster up --inventory "$2" --host host3
+        "$0" cluster status --json --dir "$1" > "$3"
+        "$0" cluster down --dir "$1"
+    """
+    result = subprocess.run(["unshare", "--mount", "sh", "-c", script, program, directory, inventory.path,
+                             tmp_path / "status.json"], capture_output=True, text=True)
+    assert "filled" in result.stdout and result.returncode == 0, result
+    assert json.loads((tmp_path / "status.json").read_text())["nodes"][0]["pid"]

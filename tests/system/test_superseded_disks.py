@@ -165,6 +165,9 @@ def test_unused_replacement_is_superseded_by_a_later_one(make_cluster, make_cloc
     replace_disk_with_catalog(inventory.hosts[CURRENT])
     inventory.start_host(CURRENT, "--wait")
     check_former_host_is_refused(inventory)
+    if not is_catalog_down:
+        former.down()
+        move_disk(inventory, CURRENT, FORMER)
 
 
 def test_replace_disk_without_the_catalog_does_not_admit_a_superseded_directory(make_cluster):
