@@ -33,7 +33,7 @@ holds back confirmations. A chain is linked only to nodes that count.
 **Cost.** One connection and five short queries a second for each backup node, and a shared advisory lock for each confirmation. Answers wait
 once for the listed node's lag, at most about a second for each attempt. `up` waits up to 3 s for the count of a dropped node of its machine to end.
 
-**Tests.** The last four in `tests/system/test_backup_inventory.py`. The crash before the rename has no test of its own. Three earlier tests
-now wait for a base backup or for the end of the count.
+**Tests.** The last six in `tests/system/test_backup_inventory.py`, which include a crash before the rename and a failover during the release. Three
+earlier tests now wait for a base backup or for the end of the count.
 
 An independent black-box test of the operator's tools, run by a model, also found the case of the paused node. Its script passes with the final fix.

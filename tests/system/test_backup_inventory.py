@@ -51,10 +51,13 @@ def break_chain(inventory, index):
     return directory
 
 
+def find_primary_index(inventory):
+    return wait_until(lambda: [index for index in range(3)
+                               if inventory.hosts[index].get_node(f"host{index}-catalog", True)["is_leader"]])[0]
+
+
 def block_primary_base_backups(inventory):
-    index = wait_until(lambda: [index for index in range(3)
-                                if inventory.hosts[index].get_node(f"host{index}-catalog", True)["is_leader"]])[0]
-    return block_base_backups(inventory.hosts[index])
+    return block_base_backups(inventory.hosts[find_primary_index(inventory)])
 
 
 def test_only_backup_node_is_synchronous_and_can_be_added_to_a_running_cluster(inventory):
@@ -271,3 +274,66 @@ def test_new_chain_is_not_linked_to_a_backup_node_that_no_longer_counts(inventor
         wait_for_base_backup_start(host)
         check_no_acknowledgement(host)
     host.write_file("/file", b"content")
+
+
+def check_restore_from_host3(inventory, paths):
+    wait_until(lambda: list_counted_nodes(inventory) == ["host3-backup"])
+    for host in inventory.hosts:
+        host.down()
+    for index in range(3):
+        shutil.rmtree(inventory.hosts[index].get_data_directory(f"host{index}-catalog") / "postgresql")
+    inventory.hosts[0].run_fta("cluster", "restore-catalog", "host0-catalog", "--from",
+                               inventory.hosts[3].get_data_directory("host3-backup"))
+    inventory.start_hosts()
+    assert [inventory.hosts[0].read_file(path) for path in paths] == [b"content"] * len(paths)
+
+
+def test_dropped_backup_node_counts_if_the_listed_one_crashes_before_it_renames_its_base_backup(inventory):
+    host = start_two_backup_hosts(inventory)
+    directory = break_chain(inventory, 3)
+    [first_chain] = directory.glob("chain-*")
+    with block_primary_base_backups(inventory):
+        inventory.start_host(3)
+        [chain] = wait_until(lambda: set(directory.glob("chain-*[0-9]")) - {first_chain})
+        [completion] = first_chain.glob("completed-base-*")
+        obstacle = chain / completion.name  # The step before the rename writes this file.
+        obstacle.mkdir()
+        publish_backup_nodes(inventory, 3)
+    wait_until(lambda: f"{chain.name}/{obstacle.name}" in inventory.hosts[3].read_log("host3-backup"))
+    inventory.hosts[3].kill("host3-backup")
+    assert not list(chain.glob("base-*"))
+    host.write_file("/file", b"content")
+    assert list_counted_nodes(inventory) == ["host3-backup", "host4-backup"]
+    obstacle.rmdir()
+    inventory.start_host(3)
+    check_restore_from_host3(inventory, ["/file"])
+
+
+def test_failover_during_the_release_of_a_dropped_backup_node_loses_no_commit(inventory):
+    start_two_backup_hosts(inventory)
+    index = find_primary_index(inventory)
+    host = inventory.hosts[index]
+    host.query_catalog("""
+        CREATE FUNCTION public.delay_release() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN
+          IF pg_postmaster_start_time() = TG_ARGV[0]::timestamptz THEN PERFORM pg_sleep(600); END IF;
+          RETURN NEW;
+        END $$;
+        CREATE TRIGGER delay_release AFTER UPDATE ON public.backup_inventory FOR EACH ROW
+        WHEN (OLD.former_node_names <> '{}' AND NEW.former_node_names = '{}') EXECUTE FUNCTION public.delay_release(%s)
+        """, host.query_catalog("SELECT pg_postmaster_start_time()::text")[0][0])
+    inventory.hosts[3].down()
+    host.write_file("/before", b"content")
+    publish_backup_nodes(inventory, 3)
+    inventory.start_host(3)
+    wait_until(lambda: host.query_catalog(
+        "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ~ 'release_former' "
+        "AND backend_xid IS NOT NULL"))
+    inventory.hosts[3].kill("host3-backup")
+    host.kill(f"host{index}-catalog")
+    find_primary_index(inventory)
+    inventory.start_host(index)
+    host.write_file("/after", b"content")
+    assert list_counted_nodes(inventory) == ["host3-backup", "host4-backup"]
+    inventory.start_host(3)
+    check_restore_from_host3(inventory, ["/before", "/after"])
