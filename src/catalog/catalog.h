@@ -25,6 +25,7 @@ struct CatalogOptions {
   bool waits_for_backup = true;  // False only for the calls that must work before any backup node streams.
   // Called by Catalog::call, before it returns the success of an operation that a user or an operator has requested.
   std::function<void()> on_request_commit;
+  bool can_change_data = false;  // True for a node that acknowledges requests, or changes replicas or tapes.
 };
 
 // While it exists, the calling thread's calls are charged to the fair share of `user`. Other calls are the cluster's

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "catalog/member_history.h"
+#include "catalog/protocol.h"
 #include "catalog/retry.h"
 #include "common/clock.h"
 #include "common/fault_point.h"
@@ -111,7 +112,8 @@ Result<std::unique_ptr<Membership>> Membership::join(const ClusterConfig& config
       config, CatalogOptions{.node_name = node.name,
                              .seen_position = position,
                              .on_halt = exit_with_alarm,
-                             .on_request_commit = std::bind_front(&Membership::wait_for_position_save, self.get())});
+                             .on_request_commit = std::bind_front(&Membership::wait_for_position_save, self.get()),
+                             .can_change_data = node.role == Role::buffer || node.role == Role::tape});
 
   RegisterNode request{node.name, node.role, get_node_url(config, node), node.failure_domain, generate_random_id()};
   request.library = node.library;
@@ -235,7 +237,8 @@ void Membership::run_position_saves(double interval_s, const std::stop_token& st
                            [&] { return requested_save_count_ > completed_save_count_; });
     const int64_t request_count = requested_save_count_;
     lock.unlock();
-    save_position();
+    // The catalog client has shut down, so select_saved_position could not check the term.
+    if (!stop.stop_requested() || !needs_term_check(catalog_->get_position())) save_position();
     lock.lock();
     completed_save_count_ = request_count;
     save_changed_.notify_all();
@@ -250,11 +253,27 @@ void Membership::wait_for_position_save() {
   save_changed_.wait_for(lock, Seconds(kSaveTimeoutS), [&] { return completed_save_count_ >= request_count; });
 }
 
+bool Membership::needs_term_check(const CatalogPosition& position) const {
+  return role_ == Role::scheduler && position.term_id != checked_term_id_;
+}
+
+// A scheduler has no data, and its position only protects the commits of the buffer and tape nodes. A term without
+// those, as after a restore from a stale backup, must not make it halt the complete catalog.
+CatalogPosition Membership::select_saved_position() {
+  CatalogPosition position = catalog_->get_position();
+  if (!needs_term_check(position)) return position;
+  const Result<CatalogPosition> change_end = catalog_->call(GetDataChangeEnd{}, kSaveTimeoutS);
+  if (!change_end) return position;
+  if (!change_end->term_id.empty()) return *change_end;
+  checked_term_id_ = position.term_id;
+  return position;
+}
+
 // A failure, as on a full disk, only leaves an older position, so the node goes on.
 void Membership::save_position() {
   const std::string state = format_json(NodeState{.cluster_id = cluster_id_,
                                                   .node_name = node_name_,
-                                                  .position = catalog_->get_position(),
+                                                  .position = select_saved_position(),
                                                   .incarnation = get_incarnation()});
   if (state == saved_state_) return;
   const Status status = replace_file(state_path_, state);

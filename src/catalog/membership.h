@@ -91,6 +91,8 @@ class Membership {
   Membership() = default;
   void send_heartbeat();
   Result<HeartbeatAnswer> deliver_report(const NodeReport& report);
+  bool needs_term_check(const CatalogPosition& position) const;
+  CatalogPosition select_saved_position();
   void save_position();
   void run_position_saves(double interval_s, const std::stop_token& stop);
   void wait_for_position_save();
@@ -110,6 +112,7 @@ class Membership {
   std::atomic<bool> has_save_failed_ = false;
   std::filesystem::path state_path_;
   std::string saved_state_;
+  std::string checked_term_id_;  // A scheduler saves this term's positions unchanged.
   std::mutex save_mutex_;
   std::condition_variable_any save_changed_;
   int64_t requested_save_count_ = 0;

@@ -75,7 +75,15 @@ struct OpenSession {
   std::string cluster_id;
   std::string node_name;
   CatalogPosition position;
-  FTA_FIELDS(OpenSession, cluster_id, node_name, position)
+  bool can_change_data = false;  // See CatalogOptions.
+  FTA_FIELDS(OpenSession, cluster_id, node_name, position, can_change_data)
+};
+
+// Returns the end of the last term in which a session had `can_change_data`. The position has no term_id if that is the
+// current term, or if there is none.
+struct GetDataChangeEnd {
+  FTA_OPERATION(get_data_change_end, paced, CatalogPosition)
+  FTA_FIELDS(GetDataChangeEnd)
 };
 
 // Returns one line of JSON with the fields of `header` that differ from their defaults, followed by `body`.

@@ -169,7 +169,7 @@ void Transport::open_session() {
                              .call_id = opening_call_id_,
                              .lane = OpenSession::kLane,
                              .timeout_ms = static_cast<int64_t>(1000 * config_.settings.catalog_wait_s)};
-  const OpenSession request{config_.cluster_id, options_.node_name, position_};
+  const OpenSession request{config_.cluster_id, options_.node_name, position_, options_.can_change_data};
   primary_->get_channel().send(encode_message(header, format_json(request)));
 }
 

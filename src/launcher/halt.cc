@@ -60,6 +60,7 @@ class Acceptance {
                setval('tapes_tape_id_seq', nextval('tapes_tape_id_seq') + skipped_count)
         FROM nextval('incarnations_incarnation_seq') incarnation,
              LATERAL (SELECT greatest({0} - incarnation, 0) + {1} skipped_count) margin;
+        UPDATE terms SET can_change_data = true WHERE end_lsn IS NULL;
         UPDATE cluster SET revocations_version = greatest(revocations_version, {2}) + {1})sql",
                                           seen_incarnation, kIdMargin, seen_revocation_version);
       FTA_TRY(run_query(connection_, sql));

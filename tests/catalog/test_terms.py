@@ -31,3 +31,19 @@ def test_position_outside_the_history_halts_every_client(catalog, position):
 def test_client_of_another_cluster_halts_only_itself(catalog):
     assert open_session(catalog, cluster_id="c2", term_id="lost", lsn=1)["error_code"] == "halted"
     assert open_session(catalog) == {}
+
+
+@pytest.mark.parametrize("is_halted", [False, True])
+def test_data_changes_end_with_the_last_term_that_served_a_data_node(catalog, is_halted):
+    def open_data_session(**position):
+        catalog.call("open_session", cluster_id="c1", node_name="buffer-0", position=position, can_change_data=True)
+
+    assert catalog.require("get_data_change_end") == {}
+    open_data_session()
+    for term_id, timeline in (("third", 5), ("fourth", 6)):
+        catalog.require("begin_term", term_id=term_id, timeline=timeline, end_lsns={"4": "0/A00", "5": "0/B00"})
+        open_session(catalog)
+    end = {"term_id": "second", "lsn": 0xA00}
+    assert catalog.require("get_data_change_end") == end
+    open_data_session(term_id="lost" if is_halted else "second", lsn=1)
+    assert catalog.require("get_data_change_end") == (end if is_halted else {})

@@ -7,7 +7,7 @@ BEGIN
   LOCK terms IN EXCLUSIVE MODE;  -- An earlier attempt may still be committing.
   UPDATE terms SET end_lsn = coalesce((request->'end_lsns'->>timeline::text)::pg_lsn, pg_current_wal_insert_lsn())
   WHERE end_lsn IS NULL;
-  INSERT INTO terms VALUES (request->>'term_id', (request->>'timeline')::bigint, NULL);
+  INSERT INTO terms VALUES (request->>'term_id', (request->>'timeline')::bigint, NULL, false);
   RETURN to_jsonb(ARRAY(SELECT regexp_replace(proname, '_batch$', '') FROM pg_proc
                         WHERE pronamespace = 'fta'::regnamespace AND provolatile <> 'v'));
 END $$;
@@ -36,5 +36,16 @@ BEGIN
     PERFORM halt_cluster(jsonb_build_object('reason', format(
       'the catalog is older than what node %s has seen (%s)', request->>'node_name', request->'position')));
   END IF;
+  IF request @> '{"can_change_data": true}' AND check_halt() IS NULL THEN
+    UPDATE terms SET can_change_data = true WHERE end_lsn IS NULL AND NOT can_change_data;
+  END IF;
   RETURN coalesce(check_halt(), '{}');
+END $$;
+
+-- See GetDataChangeEnd in protocol.h.
+CREATE FUNCTION get_data_change_end(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE SET enable_seqscan = on AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM terms WHERE end_lsn IS NULL AND NOT can_change_data) THEN RETURN '{}'; END IF;
+  RETURN coalesce((SELECT jsonb_build_object('term_id', term_id, 'lsn', end_lsn - '0/0')
+                   FROM terms WHERE can_change_data ORDER BY end_lsn DESC LIMIT 1), '{}');
 END $$;
