@@ -13,8 +13,12 @@ gives the result the current position. It never lifts a restriction. It first wa
 
 **Cost.** One small synced file for each such call, which is never deleted. A restriction that was undone through another machine can return.
 
-**Limits.** A protection or a disabled tape has one record, so it is lost together with that machine. A protection is repeated by its path.
-Changes made before the upgrade have no record, except the revocations.
+**Limits.** A protection is repeated by its path. Protections and disabled tapes from before the upgrade can lack a record until the next such change.
 
 **Test.** `tests/system/test_lost_restrictions.py`.
 Two tests of `test_older_catalog.py` relied on the loss of a `tape disable`, and now enable those tapes.
+
+**Second part.** A protection or a disabled tape had one record, so it was lost together with the machine that had acknowledged it. Both calls now
+advance the revocations' version, after which every buffer, tape and scheduler node stores the two lists. That takes about two heartbeat intervals,
+as for a revocation; until then the acknowledging machine has the only record. Cost: each such call locks the row of `cluster`, and makes each node
+load the lists. Test: `test_protections_and_disabled_tapes_stay`, now once with each kind of record alone.

@@ -216,6 +216,19 @@ struct ListProtectedDirectories {
   FTA_FIELDS(ListProtectedDirectories)
 };
 
+struct RestrictedNames {
+  std::vector<std::string> protected_paths;
+  std::vector<std::string> disabled_tapes;
+  FTA_FIELDS(RestrictedNames, protected_paths, disabled_tapes)
+};
+
+// SetDirectoryProtected and SetTapesDisabled change HeartbeatAnswer::revocations_version, after which each node stores
+// this answer. See node/restriction_records.h.
+struct ListRestrictedNames {
+  FTA_OPERATION(list_restricted_names, single, RestrictedNames)
+  FTA_FIELDS(ListRestrictedNames)
+};
+
 // One reason why a file is waiting.
 struct WaitReason {
   std::string job;   // "archive copy N", "rewrite copy N" or "recall".

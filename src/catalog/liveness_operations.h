@@ -23,9 +23,10 @@ struct HeartbeatAnswer {
   bool has_node_changes = false;  // Since SendHeartbeat::cursor.
   // About a second ago, the catalog held replica notices or new mount orders for this node. This covers lost wake-ups.
   bool has_orders = false;
-  bool needs_report = false;        // This server has none yet.
-  int64_t revocations_version = 0;  // Changes with the answer to ListRevocations. Zero: that has always been empty.
-  int64_t unix_time_s = 0;          // The server's clock.
+  bool needs_report = false;  // This server has none yet.
+  // Changes with the answers to ListRevocations and ListRestrictedNames. Zero: no token has ever been revoked.
+  int64_t revocations_version = 0;
+  int64_t unix_time_s = 0;  // The server's clock.
   // Since the start of the quorum commit that read revocations_version. It keeps growing on a deposed primary.
   int64_t revocations_age_ms = 0;
   FTA_FIELDS(HeartbeatAnswer, has_node_changes, has_orders, needs_report, revocations_version, unix_time_s,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "auth/stored_revocation_version.h"
+#include "catalog/admin_operations.h"
 #include "catalog/revocation_operations.h"
 #include "common/clock.h"
 #include "node/addressing.h"
@@ -68,6 +69,18 @@ Status Credentials::store_revocations(const std::filesystem::path& cluster_direc
   if (record == stored_record_) return {};
   FTA_TRY(store_restriction_record(cluster_directory, "node-" + node_name_, *record));
   stored_record_ = record;
+  return {};
+}
+
+Status Credentials::store_restricted_names(catalog::Membership& membership,
+                                           const std::filesystem::path& cluster_directory) {
+  const int64_t version = revocations_version_;
+  if (version == restricted_names_version_) return {};
+  catalog::Catalog& catalog = membership.get_catalog();
+  const catalog::RestrictedNames names = FTA_TRY(catalog.call(catalog::ListRestrictedNames{}));
+  const RestrictionRecord record{catalog.get_position(), {{}, names.protected_paths, names.disabled_tapes}};
+  FTA_TRY(store_restriction_record(cluster_directory, "names-" + node_name_, record));
+  restricted_names_version_ = version;
   return {};
 }
 

@@ -25,6 +25,8 @@ class Credentials {
   Status store_revocation_version(const std::filesystem::path& cluster_directory);
   // Stores the list, if it has changed, as a RestrictionRecord. For one thread.
   Status store_revocations(const std::filesystem::path& cluster_directory);
+  // Loads and stores the protected directories and the disabled tapes likewise. For one thread.
+  Status store_restricted_names(catalog::Membership& membership, const std::filesystem::path& cluster_directory);
 
  private:
   const std::string node_name_;
@@ -36,6 +38,7 @@ class Credentials {
   std::atomic<int64_t> revocations_version_ = 0;
   std::atomic<int64_t> max_listed_version_ = 0;
   int64_t stored_version_ = 0;
+  int64_t restricted_names_version_ = 0;  // The revocations_version of the stored ones.
   std::mutex record_mutex_;
   std::shared_ptr<const RestrictionRecord> loaded_record_;  // Null while the list has always been empty.
   std::shared_ptr<const RestrictionRecord> stored_record_;

@@ -98,7 +98,8 @@ Result<std::unique_ptr<Node>> Node::join(ClusterConfig config, const NodeConfig&
   const std::filesystem::path cluster_directory = log_directory.parent_path();
   const auto store_revocations = [&self = *node, cluster_directory]() -> Status {
     FTA_TRY(self.credentials_->store_revocations(cluster_directory));
-    return self.credentials_->store_revocation_version(cluster_directory);
+    FTA_TRY(self.credentials_->store_revocation_version(cluster_directory));
+    return self.credentials_->store_restricted_names(*self.membership_, cluster_directory);
   };
   node->revocation_follower_ = run_periodically(settings.heartbeat_interval_s, [=](const std::stop_token&) {
     const Status status = refresh_revocations().and_then(store_revocations);

@@ -1,5 +1,6 @@
 """Accepting an older catalog lifts no revocation, protection or `tape disable` of the lost commits."""
 
+import json
 import shutil
 
 import pytest
@@ -13,6 +14,16 @@ pytestmark = pytest.mark.settings(catalog_members=1, backup_nodes=1, backup_is_s
 
 def list_disabled_tapes(cluster):
     return [tape["name"] for tape in cluster.run_fta_json("tape", "ls") if tape["state"] == "disabled"]
+
+
+def wait_for_node_records(cluster, paths, tape_names):
+    """Returns the path of each node's record, once all list exactly these protections and disabled tapes."""
+    record_paths = {cluster.directory / f"restrictions/names-{name}.json"
+                    for role in ("buffer", "tape", "scheduler") for name in cluster.get_node_names(role)}
+    expected = {"revocations": [], "protected_paths": paths, "disabled_tapes": tape_names}
+    wait_until(lambda: all(path.exists() and json.loads(path.read_text())["added"] == expected
+                           for path in record_paths), description="the nodes' records")
+    return record_paths
 
 
 def test_revocations_stay(cluster):
@@ -44,7 +55,8 @@ def test_revocation_stays_without_the_record_of_its_gateway(cluster):
     assert get_statuses(cluster, token) == {401}
 
 
-def test_protections_and_disabled_tapes_stay(cluster):
+@pytest.mark.parametrize("is_gateway_lost", [False, True])
+def test_protections_and_disabled_tapes_stay(cluster, is_gateway_lost):
     for directory in ("/kept", "/lifted"):
         cluster.write_file(f"{directory}/file", b"content")
     end_backup(cluster)
@@ -55,6 +67,11 @@ def test_protections_and_disabled_tapes_stay(cluster):
     kept_tape, lifted_tape = (tape["name"] for tape in cluster.run_fta_json("tape", "ls")[-2:])
     cluster.run_fta("tape", "disable", kept_tape, lifted_tape)
     cluster.run_fta("tape", "enable", lifted_tape)
+    node_records = wait_for_node_records(cluster, ["/kept", "/newer"], [kept_tape])
+    cluster.down()
+    for path in cluster.directory.glob("restrictions/*.json"):
+        if (path in node_records) != is_gateway_lost:  # Either kind of record must suffice.
+            path.unlink()
     restore_backup(cluster)
     report = cluster.run_fta("cluster", "clear-halt", "--accept-older-catalog", "--dry-run").stdout
     assert cluster.query_catalog("SELECT name FROM tapes WHERE is_disabled") == []

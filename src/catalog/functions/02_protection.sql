@@ -30,6 +30,7 @@ END $$;
 CREATE FUNCTION set_directory_protected(request jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE id bigint;
 BEGIN
+  PERFORM advance_revocations_version();  -- See ListRestrictedNames. It locks `cluster`, which comes first.
   PERFORM lock_paths(ARRAY[request->>'path'], is_exclusive => true);
   id := (resolve_path(request->>'path')).entry_id;
   UPDATE entries SET is_protected = (request->'is_protected')::boolean WHERE has_key(entry_id, id) AND is_directory;

@@ -40,6 +40,7 @@ DECLARE
   tape_ids int[] := ARRAY(SELECT tape_id FROM tapes WHERE name = ANY (names));
 BEGIN
   IF check_tape_names(names) IS NOT NULL THEN RETURN check_tape_names(names); END IF;
+  PERFORM advance_revocations_version();  -- See ListRestrictedNames. It locks `cluster`, which comes first.
   PERFORM lock_tapes(tape_ids);
   -- Such a permit ended before this call, and belongs to an earlier disable.
   DELETE FROM erase_permits

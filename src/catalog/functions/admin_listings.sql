@@ -94,6 +94,13 @@ BEGIN
   RETURN to_jsonb(ARRAY(SELECT get_path(entry_id) FROM entries WHERE is_protected ORDER BY 1));
 END $$;
 
+CREATE FUNCTION list_restricted_names(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN jsonb_build_object(
+    'protected_paths', list_protected_directories(request),
+    'disabled_tapes', ARRAY(SELECT name FROM tapes WHERE is_disabled AND NOT is_removed ORDER BY name));
+END $$;
+
 CREATE FUNCTION find_deletes(request jsonb, min_id bigint, max_id bigint) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET enable_sort = off AS $$
 DECLARE prefix text := rtrim(request->>'path', '/') || '/';
