@@ -41,7 +41,7 @@ only for one that is 30 minutes late, so that a read's record cannot expire whil
 Tests: `test_complete_read_restricts_only_its_unconditional_resume` and `test_rclone_does_not_repeat_its_range_after_a_gateway_crash`.
 
 **A review**, run by a model, refuted the claim that rclone's ranges equal a new reader's: they follow its PROPFIND. The catalog now keeps, for an
-hour, the file that a user's rclone last looked up at a path, and the creation time of the newest file in its last listing of a directory. A range
+hour, the file that a user's rclone last looked up at a path (also with HEAD, as its `http` backend does), and the creation time of the newest file in its last listing of a directory. A range
 of a file that neither included gets 412, and rclone's next attempt lists again. Cost: a batched commit and a row for each such PROPFIND, and a
 catalog call for each range. Still open: that user lists the directory again in between, the listing is over an hour old, or an older file is moved
 over a listed one. Test: `test_rclone_does_not_apply_a_listed_size_to_a_larger_version`, whose last case is an expected failure.

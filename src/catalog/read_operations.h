@@ -44,8 +44,8 @@ struct ListedVersion {
   FTA_FIELDS(ListedVersion, user, path, file_id, created_at_us)
 };
 
-// rclone derives its ranges from the size in a PROPFIND. This replaces the user's previous record of the path, and
-// lasts at least an hour.
+// rclone derives its ranges from the size in a PROPFIND or HEAD. This replaces the user's previous record of the path,
+// and lasts at least an hour.
 struct RecordListing {
   FTA_OPERATION(record_listing, batched, Empty)
   ListedVersion listing;

@@ -81,13 +81,13 @@ Status handle_api_call(const Call& call) {
   boost::split(names, call.path.substr(kApiPrefix.size()), [](char character) { return character == '/'; });
   const std::string request_id = names.size() > 2 ? std::exchange(names[2], "ID") : "";
   const std::string route = fmt::format("{} {}", call.exchange.get_request().method, fmt::join(names, "/"));
+  if (route == "GET /stage/ID") return poll_stage_request(call, request_id);
+  if (route == "POST /archiveinfo") return report_localities(call);
   FTA_TRY(call.exchange.check_client_is_waiting());
   if (route == "POST /stage") return create_stage_request(call);
-  if (route == "GET /stage/ID") return poll_stage_request(call, request_id);
   if (route == "POST /stage/ID/cancel") return cancel_stage_files(call, request_id);
   if (route == "DELETE /stage/ID") return delete_stage_request(call, request_id);
   if (route == "POST /release/ID") return release_files(call, request_id);
-  if (route == "POST /archiveinfo") return report_localities(call);
   if (route == "POST /delete") return delete_files(call);
   return make_error(ErrorCode::not_found, "the API has no operation {} {}", call.exchange.get_request().method,
                     call.path);

@@ -34,6 +34,12 @@ catalog::ListedVersion Call::describe_version(FileId file_id, double created_at_
   return {principal.subject, path, file_id, std::llround(created_at_s * 1e6)};
 }
 
+Status Call::record_listing(FileId file_id, double created_at_s) const {
+  if (trusts_listed_size())
+    FTA_TRY(gateway.get_catalog().call(catalog::RecordListing{describe_version(file_id, created_at_s)}));
+  return {};
+}
+
 Status Call::respond_with_error(const Error& error, std::optional<int> status) const {
   if (exchange.has_begun_response()) return tl::unexpected(error);
   http::Response response = http::make_problem_response(error, status);

@@ -38,6 +38,8 @@ struct Call {
   Result<catalog::Entry> look_up_visible_entry() const;
 
   catalog::ListedVersion describe_version(FileId file_id, double created_at_s) const;
+  // Does nothing unless the client trusts the listed size.
+  Status record_listing(FileId file_id, double created_at_s) const;
 
   // Answers with a problem, with `status` in place of the error's usual one if it is given.
   Status respond_with_error(const Error& error, std::optional<int> status = {}) const;

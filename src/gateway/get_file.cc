@@ -278,6 +278,7 @@ Status handle_get(const Call& call) {
 Status handle_head(const Call& call) {
   const catalog::Entry entry = FTA_TRY(call.look_up_visible_entry());
   if (entry.is_directory) return call.exchange.send_response({200, {{"Content-Type", "httpd/unix-directory"}}});
+  FTA_TRY(call.record_listing(entry.file_id, entry.created_at_s));
   const int status = FTA_TRY(check_preconditions(call, entry)) ? 304 : 200;
   return call.exchange.begin_response(status, make_entity_headers(entry), entry.size);
 }

@@ -12,12 +12,6 @@
 namespace fta::gateway {
 namespace {
 
-Status record_listing(const Call& call, FileId file_id, double created_at_s) {
-  if (!call.trusts_listed_size()) return {};
-  FTA_TRY(call.gateway.get_catalog().call(catalog::RecordListing{call.describe_version(file_id, created_at_s)}));
-  return {};
-}
-
 Status append_children(const Call& call, StreamedResponse& response) {
   const std::string prefix = call.path == "/" ? "/" : call.path + "/";
   catalog::ListDirectory list{.path = call.path};
@@ -31,7 +25,7 @@ Status append_children(const Call& call, StreamedResponse& response) {
     if (std::ssize(children) < list.limit) break;
     list.after_name = children.back().name;
   }
-  return newest_created_at_s > 0 && call.lists_directory() ? record_listing(call, {}, newest_created_at_s) : Status();
+  return newest_created_at_s > 0 && call.lists_directory() ? call.record_listing({}, newest_created_at_s) : Status();
 }
 
 }  // namespace
@@ -101,7 +95,7 @@ Status handle_propfind(const Call& call) {
   const catalog::Entry entry = FTA_TRY(call.look_up_visible_entry());
   FTA_TRY(confirm_upload_receipt(call, entry));
   FTA_TRY(lift_upload_intents(call, entry));
-  if (!entry.is_directory) FTA_TRY(record_listing(call, entry.file_id, entry.created_at_s));
+  if (!entry.is_directory) FTA_TRY(call.record_listing(entry.file_id, entry.created_at_s));
   if (depth == "0") track_lookup(call, entry);
   std::optional<Quota> quota;
   if (entry.is_directory && depth == "0") {

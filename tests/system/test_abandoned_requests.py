@@ -12,23 +12,30 @@ from http_relay import run_relay
 pytestmark = pytest.mark.settings(catalog_members=1)
 
 
-@pytest.mark.parametrize("method, target, body", [
-    ("PUT", "{path}", "late"), ("DELETE", "{path}", ""), ("MOVE", "{path}", ""),
-    ("POST", "/api/v1/delete", '{{"paths": ["{path}"]}}')])
-def test_request_on_a_closed_connection_changes_nothing(shared_cluster, directory, method, target, body):
-    cluster = shared_cluster
-    cluster.write_file(directory, b"content")
-    body = body.format(path=directory)
-    head = (f"{method} {target.format(path=directory)} HTTP/1.1\r\nHost: archive\r\nContent-Length: {len(body)}\r\n"
-            f"Authorization: Bearer {cluster.admin_token}\r\nDestination: {directory}-moved\r\n\r\n")
+def send_and_close(cluster, method, target, body, destination="/"):
+    """Returns the response's body. The request and the FIN arrive in one segment, as after a gateway's pause."""
+    head = (f"{method} {target} HTTP/1.1\r\nHost: archive\r\nContent-Length: {len(body)}\r\n"
+            f"Authorization: Bearer {cluster.admin_token}\r\nDestination: {destination}\r\n\r\n")
     with socket.create_connection(("127.0.0.1", int(cluster.endpoints[0].rpartition(":")[2]))) as connection:
-        # The request and the FIN arrive in one segment, as a gateway finds them after a pause.
         connection.sendall((head + body).encode(), socket.MSG_MORE)
         connection.shutdown(socket.SHUT_WR)
         with contextlib.closing(http.client.HTTPResponse(connection)) as response:
             response.begin()
-            problem = response.read()
-    assert cluster.read_file(directory) == b"content" and b"the client closed the connection" in problem
+            return response.read()
+
+
+@pytest.mark.parametrize("method, target, body", [
+    ("PUT", "{path}", "late"), ("DELETE", "{path}", ""), ("MOVE", "{path}", ""),
+    ("POST", "/api/v1/delete", '{{"paths": ["{path}"]}}')])
+def test_request_on_a_closed_connection_changes_nothing(shared_cluster, directory, method, target, body):
+    shared_cluster.write_file(directory, b"content")
+    problem = send_and_close(shared_cluster, method, target.format(path=directory), body.format(path=directory),
+                             f"{directory}-moved")
+    assert shared_cluster.read_file(directory) == b"content" and b"the client closed the connection" in problem
+
+
+def test_query_on_a_half_closed_connection_is_answered(shared_cluster):
+    assert b"no such file" in send_and_close(shared_cluster, "POST", "/api/v1/archiveinfo", '{"paths": ["/absent"]}')
 
 
 def test_aborted_put_ends_while_large_files_wait_for_a_slot(shared_cluster, directory, tmp_path):

@@ -115,6 +115,15 @@ def test_rclone_does_not_apply_a_listed_size_to_a_larger_version(shared_cluster,
         assert is_whole_version
 
 
+def test_head_of_rclone_counts_as_a_listing(shared_cluster, directory):
+    cluster, path, headers = shared_cluster, f"{directory}/new", {"User-Agent": "rclone/v1.60.1"}
+    cluster.write_file(f"{directory}/old", b"content")
+    assert cluster.request("PROPFIND", f"{directory}/", headers=headers).status_code == 207
+    cluster.write_file(path, b"content")
+    assert cluster.request("HEAD", path, headers=headers).ok  # As its http backend does.
+    assert cluster.get(path, headers=headers | {"Range": "bytes=0-3"}).content == b"cont"
+
+
 def test_rclone_does_not_repeat_its_range_after_a_gateway_crash(shared_cluster, directory):
     cluster, headers = shared_cluster, {"User-Agent": "rclone/v1.60.1", "Range": f"bytes=0-{4 * MIB - 1}"}
     cluster.write_file(directory, bytes(4 * MIB))
