@@ -51,24 +51,16 @@ uploads to the directory waits up to 1 s for them to arrive, and can then be ref
 before the DELETE. A recorded failure now also protects its path for an hour, until rclone looks it up again. Test:
 `test_late_rclone_cleanup_keeps_the_file`.
 
-**gfal2.** This journal had also claimed that the DELETE of `gfal-copy -f` equals that of `gfal-rm`. On its connection, it follows three
-PROPFINDs of the file (four with `dav://`), where that of `gfal-rm` follows one (two). The gateway answers the former with 202 and deletes
-nothing, so the upload replaces the file atomically. For an hour it then refuses the cleanup, a DELETE of that version after at most one
-PROPFIND. A wrong guess would acknowledge a delete that never happens, so the rule applies only to the traced version, gfal2-util 1.8.0 with
-gfal2 2.21, and only on a connection that began with the client's own `Keep-Alive` field. Cost: after a failed overwrite, `gfal-rm` of that
-version needs a `dav://` URL for an hour. Tests: `test_gfal_overwrite_replaces_the_file_or_keeps_it` and
-`test_gfal_rm_is_not_taken_for_an_overwrite`.
-
-**A regression**, found by a test that a model ran: HAProxy in HTTP mode forwards `Keep-Alive`, and with `http-reuse always` another user's
-lookup made `gfal-rm` get 202 for a file that stayed. So did `gfal-rm --bulk` with the parent listed twice. The rule now needs the client's own
-`Connection` field in the connection's first request, ends for good at another token or a second `Keep-Alive`, and needs two lookups of the file
-itself. That gives up `gfal-copy -f` to a directory with an `http` URL, whose requests equal those of that `gfal-rm`. Tests:
-`test_gfal_delete_on_a_shared_connection_is_executed` and the one before it.
+**gfal2: tried and failed.** On its connection, the DELETE of a single-file `gfal-copy -f` follows three PROPFINDs (four with `dav://`), where that
+of `gfal-rm` follows one (two). An attempt answered the former with 202 and deleted nothing, which kept the previous version. But a test that a model
+ran made `gfal-rm` get that 202 for a file that stayed: through HAProxy with `http-reuse always`, and with `--bulk` and the parent listed twice. With
+`-r` or `--from-file` over `http`, the requests equal those of `gfal-rm` anyway. Since a wrong guess breaks P3, the attempt was undone.
 
 The same test lost the file to the cleanup of `gfal-copy --just-copy`, which sends no DELETE first. A failed PUT of that client now protects the
-file for 30 s, as rclone's does. It also measured more of the MKCOL rule's cost: beside the same user's `rclone copy --transfers 64` to the directory, with
+file for 30 s (`test_gfal_cleanup_after_a_refused_upload_keeps_the_file`). It also measured more of the MKCOL rule's cost: beside the same user's `rclone copy --transfers 64` to the directory, with
 a round trip of 40 ms, `rclone delete` failed all three attempts, because some PUT was always in transit. A MKCOL names no file, so a count cannot tell
-a delayed PUT from a lost one. The rule stays, since a refused delete is reported and loses nothing.
+a delayed PUT from a lost one. Counting only the MKCOLs from before the DELETE would end the guard for every parallel upload, because later PUTs
+consume those. The rule stays, since a refused delete is reported and loses nothing.
 
 **Still open.** All but the second have an expected failure in `tests/system/test_client_defects.py`.
 
@@ -76,7 +68,7 @@ a delayed PUT from a lost one. The rule stays, since a refused delete is reporte
 |---|---|
 | An unrecorded upload of rclone directly under the remote's `url` | rclone sends no MKCOL, so the requests equal those of `rclone delete` |
 | Another rclone of that user lists the directory or the file just before the cleanup | The same |
-| `gfal-copy -f` through an HTTP proxy, on a new connection, or in another version; with an `http` URL also to a directory, with `-r` or with `--from-file` | The lookups cannot be attributed, or their number equals that of `gfal-rm` |
+| `gfal-copy -f` deletes before its upload | See above |
 | `rclone delete` fails beside that user's many parallel uploads to the directory | See above |
 | `rclone moveto` deletes its destination, and the MOVE is then refused | Not attempted. The DELETE precedes the MKCOL |
 | `rclone move` and `copy` take a file of the same size for equal | With a plain WebDAV remote, rclone compares no time and no checksum |

@@ -25,15 +25,4 @@ struct CheckCleanupDelete {
   FTA_FIELDS(CheckCleanupDelete, user, path)
 };
 
-// The read_id of the OpenTransfer that names the file whose DELETE by `gfal-copy -f` was deferred.
-inline constexpr const char* kOverwriteReadId = "overwrite";
-
-// Fails with precondition_failed if `user` has such a record of the file at `path` from the last hour.
-struct CheckOverwriteCleanup {
-  FTA_OPERATION(check_overwrite_cleanup, batched, Empty)
-  std::string user;
-  std::string path;
-  FTA_FIELDS(CheckOverwriteCleanup, user, path)
-};
-
 }  // namespace fta::catalog

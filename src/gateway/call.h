@@ -21,6 +21,8 @@ struct Call {
 
   // See catalog/replacement_operations.h.
   bool deletes_after_failed_upload() const { return has_user_agent({"rclone/"}); }
+  // The same, but its uploads are not recorded in advance: it must be able to delete one whose checksum differs.
+  bool deletes_after_refused_upload() const { return has_user_agent({"gfal2-util/"}); }
   // See catalog/read_operations.h.
   bool resumes_unconditionally() const { return has_user_agent({"rclone/", "libdavix/", "curl/", "Wget/"}); }
   bool repeats_cut_ranges() const { return has_user_agent({"rclone/"}); }

@@ -7,7 +7,6 @@
 #include "common/path.h"
 #include "gateway/bulk_api.h"
 #include "gateway/get_file.h"
-#include "gateway/gfal_overwrite.h"
 #include "gateway/paths.h"
 #include "gateway/put_file.h"
 #include "gateway/third_party_copy.h"
@@ -82,7 +81,6 @@ Status handle_request(Gateway& gateway, http::Exchange& exchange) {
   const catalog::UserScope user_scope(principal->subject);
   const Call call{gateway, exchange, *principal, FTA_TRY(normalize_path(request.path))};
   FTA_TRY(check_single_values(request.headers));
-  track_request(call);
   const auto handler = std::ranges::find(kMethodHandlers, request.method, &MethodHandler::method);
   const bool is_mutation = handler != kMethodHandlers.end() && handler->is_mutation;
   if (is_within_directory(call.path, kApiPrefix) && (!is_mutation || request.method == "DELETE")) {

@@ -8,7 +8,6 @@
 #include "common/fault_point.h"
 #include "common/path.h"
 #include "common/progress.h"
-#include "gateway/gfal_overwrite.h"
 #include "gateway/header_fields.h"
 #include "gateway/paths.h"
 #include "gateway/transfer_record.h"
@@ -351,7 +350,8 @@ Status handle_put(const Call& call) {
     } else {
       record_failure(call, /*waits_for_catalog=*/true);
     }
-  } else if (!outcome && is_traced_client(call) && call.principal.has_permission(auth::Permission::modify, call.path)) {
+  } else if (!outcome && call.deletes_after_refused_upload() &&
+             call.principal.has_permission(auth::Permission::modify, call.path)) {
     record_failure(call, /*waits_for_catalog=*/true);  // `gfal-copy --just-copy` sends no DELETE before its PUT.
   }
   if (!outcome) return call.respond_with_error(outcome.error(), get_upload_status(outcome.error()));

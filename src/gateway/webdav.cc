@@ -3,7 +3,6 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "common/fault_point.h"
-#include "gateway/gfal_overwrite.h"
 #include "gateway/multistatus.h"
 #include "gateway/paths.h"
 #include "gateway/put_file.h"
@@ -32,11 +31,10 @@ Status append_children(const Call& call, StreamedResponse& response) {
 
 Status handle_delete(const Call& call) {
   FTA_TRY(call.principal.require_permission(auth::Permission::modify, call.path));
-  if (call.deletes_after_failed_upload()) {
+  if (call.deletes_after_failed_upload() || call.deletes_after_refused_upload()) {
     FTA_TRY(call.gateway.failed_uploads.check_delete(call.gateway.get_catalog(), {call.principal.subject, call.path}));
   }
   FTA_TRY(check_upload_intents(call));
-  if (FTA_TRY(defer_overwrite_delete(call))) return call.exchange.send_response({202});
   const catalog::DeleteEntry operation{FTA_TRY(call.get_identity()), call.path,
                                        boost::iequals(call.get_header("Depth"), "infinity")};
   FTA_FAULT_POINT("delete.before_commit");
@@ -96,7 +94,6 @@ Status handle_propfind(const Call& call) {
   FTA_TRY(confirm_upload_receipt(call, entry));
   FTA_TRY(lift_upload_intents(call, entry));
   if (!entry.is_directory) FTA_TRY(call.record_listing(entry.file_id, entry.created_at_s));
-  if (depth == "0") track_lookup(call, entry);
   std::optional<Quota> quota;
   if (entry.is_directory && depth == "0") {
     quota =

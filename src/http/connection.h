@@ -1,8 +1,6 @@
 // HTTP/1.1 message framing on one socket, for both the server and the client. Internal to this module.
 #pragma once
 
-#include <any>
-
 #include "http/message.h"
 #include "http/socket.h"
 
@@ -34,7 +32,6 @@ class Connection {
   ~Connection();
 
   Socket& get_socket() const { return *socket_; }
-  std::any& get_handler_state() { return handler_state_; }
 
   // Waits for the first byte of the next message.
   Status await_input();
@@ -65,7 +62,6 @@ class Connection {
   Status record_write(Status status);
 
   std::unique_ptr<Socket> socket_;
-  std::any handler_state_;
   std::unique_ptr<std::array<char, kMaxHeadBytes>> input_storage_;
   std::string_view input_;  // Received and not yet consumed.
   std::unique_ptr<MessageParser> parser_;

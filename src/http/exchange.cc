@@ -51,7 +51,6 @@ class ConnectionExchange final : public Exchange {
 
   const Request& get_request() const override { return request_; }
   ExchangeRecord& get_record() override { return record_; }
-  std::any& get_connection_state() override { return connection_.get_handler_state(); }
 
   Status accept_body() override {
     if (!is_continue_pending_) return {};

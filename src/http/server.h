@@ -1,7 +1,6 @@
 // A blocking HTTP/1.1 server with one thread per connection.
 #pragma once
 
-#include <any>
 #include <functional>
 #include <memory>
 #include <shared_mutex>
@@ -65,8 +64,6 @@ class Exchange {
 
   virtual const Request& get_request() const = 0;
   virtual ExchangeRecord& get_record() = 0;
-  // Empty at first, and kept for the later requests of the connection.
-  virtual std::any& get_connection_state() = 0;
 
   // Sends `100 Continue` if the client waits for it. The first read does this too; a response before then replaces it.
   virtual Status accept_body() = 0;

@@ -18,7 +18,7 @@ HARMLESS_OPERATIONS = {
         list_protected_directories list_queues list_replicas list_revocations list_segments list_stage_requests
         list_storage_classes list_tapes load_membership look_up_disk look_up_entry open_session begin_import
         check_resumed_read check_cleanup_delete list_erase_permits scan_deletes check_backup_wait
-        check_upload_intents check_listed_version check_overwrite_cleanup get_data_change_end
+        check_upload_intents check_listed_version get_data_change_end
         list_restricted_names""",
     "is a report that the next one replaces, or that expires": """
         get_node_changes report_drives send_heartbeat store_reports sync_drives raise_disk_alarm record_cut_read

@@ -1,8 +1,6 @@
 """Behaviour of other clients that can lose or omit files."""
 
 import concurrent.futures
-import contextlib
-import http.client
 import time
 
 import pytest
@@ -15,89 +13,31 @@ from http_relay import serve_relay
 pytestmark = pytest.mark.settings(catalog_members=1, buffer_capacity_bytes="20MB")
 
 
-@pytest.mark.parametrize("program", ["rclone", "gfal-copy"])
+@pytest.mark.parametrize("program", ["rclone", pytest.param("gfal-copy", marks=known_bugs.expect_failure(
+    "X9: gfal-copy -f deletes the previous version before its upload"))])
 def test_refused_upload_keeps_the_previous_version(shared_cluster, directory, tmp_path, program):
     path = f"{directory}/file"
     shared_cluster.write_file(path, b"previous")
     (tmp_path / "large").write_bytes(bytes(21_000_000))
     option, destination = ("copyto", ":webdav:") if program == "rclone" else ("-f", shared_cluster.endpoints[0])
     assert run_client(shared_cluster, program, option, tmp_path / "large", destination + path, check=False).returncode
-    assert shared_cluster.read_file(path) == b"previous"
+    with known_bugs.check_promise():
+        assert shared_cluster.read_file(path) == b"previous"
     shared_cluster.write_file(path, b"next")
     run_client(shared_cluster, "rclone", "deletefile", f":webdav:{path}")
     assert shared_cluster.get(path).status_code == 404
 
 
-@pytest.mark.parametrize("scheme, options, destination_name", [
-    *((scheme, options, "/file") for scheme in ("http", "dav") for options in ([], ["-p", "-K", "ADLER32"])),
-    ("dav", [], ""), ("http", ["--just-copy"], "/file"), ("dav", ["--just-copy"], "/file")])
-def test_gfal_overwrite_replaces_the_file_or_keeps_it(shared_cluster, directory, tmp_path, scheme, options,
-                                                      destination_name):
+@pytest.mark.parametrize("scheme", ["http", "dav"])
+def test_gfal_cleanup_after_a_refused_upload_keeps_the_file(shared_cluster, directory, tmp_path, scheme):
     cluster, url = shared_cluster, shared_cluster.endpoints[0].replace("http", scheme) + directory
-    cluster.write_file(f"{directory}/file", b"previous")
+    cluster.write_file(directory, b"previous")
     for content, is_stored, expected in [(bytes(21_000_000), False, b"previous"), (b"new", True, b"new")]:
         (tmp_path / "file").write_bytes(content)
-        result = run_client(cluster, "gfal-copy", "-f", *options, tmp_path / "file", url + destination_name,
-                            check=False)
-        assert (result.returncode == 0, cluster.read_file(f"{directory}/file")) == (is_stored, expected)
-    run_client(cluster, "gfal-rm", f"{url}/file")
-    assert cluster.get(f"{directory}/file").status_code == 404
-
-
-@pytest.mark.parametrize("scheme", ["http", "dav"])
-@pytest.mark.parametrize("arguments", ["{url}/a {url}/b", "-r {url}", "-r {url}/a {url}/b", "--bulk {url}/a {url}/b",
-                                       "--just-delete {url}/a {url}/b"])
-def test_gfal_rm_is_not_taken_for_an_overwrite(shared_cluster, directory, scheme, arguments):
-    paths = [f"{directory}/a", f"{directory}/b"]
-    for path in paths:
-        shared_cluster.write_file(path, b"content")
-    url = shared_cluster.endpoints[0].replace("http", scheme) + directory
-    run_client(shared_cluster, "gfal-rm", *arguments.format(url=url).split())
-    assert [shared_cluster.get(path).status_code for path in paths] == [404, 404]
-
-
-@pytest.mark.parametrize("scheme", ["dav", pytest.param("http", marks=known_bugs.expect_failure(
-    "X9: with an http URL, gfal-copy -r -f deletes each previous version as gfal-rm does"))])
-def test_refused_recursive_gfal_overwrite_keeps_the_previous_versions(shared_cluster, directory, tmp_path, scheme):
-    for name in "abc":
-        shared_cluster.write_file(f"{directory}/{name}", b"previous")
-        (tmp_path / name).write_bytes(bytes(21_000_000))
-    url = shared_cluster.endpoints[0].replace("http", scheme) + directory
-    run_client(shared_cluster, "gfal-copy", "-r", "-f", tmp_path, url, check=False)
-    with known_bugs.check_promise():
-        assert [shared_cluster.get(f"{directory}/{name}").content for name in "abc"] == [b"previous"] * 3
-
-
-def test_gfal_rm_after_two_lookups_of_the_parent_deletes_the_file(shared_cluster, directory):
-    shared_cluster.write_file(f"{directory}/file", b"content")
-    url = shared_cluster.endpoints[0].replace("http", "dav") + directory
-    run_client(shared_cluster, "gfal-rm", "--bulk", url, f"{url}/", f"{url}/file", check=False)
-    assert shared_cluster.get(f"{directory}/file").status_code == 404
-
-
-GFAL_FIRST_HEADERS = {"Keep-Alive": "", "Connection": "Keep-Alive"}
-
-
-@pytest.mark.parametrize("lookup_headers, is_other_user_first, expected_status", [
-    ([GFAL_FIRST_HEADERS, {}, {}], False, 202), ([GFAL_FIRST_HEADERS, {}, {}], True, 204),
-    ([{"Keep-Alive": ""}, {}, {}], False, 204), ([{}, GFAL_FIRST_HEADERS, {}, {}], False, 204),
-    ([GFAL_FIRST_HEADERS, GFAL_FIRST_HEADERS, {}, {}], False, 204)])
-def test_gfal_delete_on_a_shared_connection_is_executed(shared_cluster, directory, lookup_headers, is_other_user_first,
-                                                        expected_status):
-    def send_request(method, token, headers):
-        connection.request(method, directory, headers={"User-Agent": "gfal2-util/1.8.0 gfal2/2.21.3", "Depth": "0",
-                                                       "Authorization": f"Bearer {token}", **headers})
-        response = connection.getresponse()
-        response.read()
-        return response.status
-
-    cluster, other_token = shared_cluster, shared_cluster.create_token("other", "storage.read:/")
-    cluster.write_file(directory, b"content")
-    with contextlib.closing(http.client.HTTPConnection(cluster.endpoints[0].removeprefix("http://"))) as connection:
-        for index, headers in enumerate(lookup_headers):
-            token = other_token if is_other_user_first and index == 0 else cluster.admin_token
-            assert send_request("PROPFIND", token, headers) == 207
-        assert send_request("DELETE", cluster.admin_token, {}) == expected_status
+        result = run_client(cluster, "gfal-copy", "-f", "--just-copy", tmp_path / "file", url, check=False)
+        assert (result.returncode == 0, cluster.read_file(directory)) == (is_stored, expected)
+    run_client(cluster, "gfal-rm", url)
+    assert cluster.get(directory).status_code == 404
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
@@ -163,20 +103,6 @@ def test_rclone_cleanup_after_its_token_expired_keeps_the_file(shared_cluster, d
 def drop_upload(request):
     if request.command == "PUT":
         raise ConnectionError
-
-
-def remove_keep_alive(request):
-    del request.headers["Keep-Alive"]
-
-
-@known_bugs.expect_failure("X9: behind an HTTP proxy, gfal-copy -f deletes the previous version before its upload")
-def test_refused_gfal_overwrite_through_a_proxy_keeps_the_previous_version(shared_cluster, directory, tmp_path):
-    shared_cluster.write_file(directory, b"previous")
-    (tmp_path / "file").write_bytes(b"new")
-    with serve_relay(shared_cluster, remove_keep_alive, drop_upload) as url:
-        assert run_client(shared_cluster, "gfal-copy", "-f", tmp_path / "file", url + directory, check=False).returncode
-    with known_bugs.check_promise():
-        assert shared_cluster.read_file(directory) == b"previous"
 
 
 @known_bugs.expect_failure("X9: rclone moveto deletes its destination before a MOVE that is refused")

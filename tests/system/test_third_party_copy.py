@@ -131,14 +131,6 @@ def test_late_push_does_not_truncate_the_file_of_its_repeat(site, xrootd_url, di
     assert requests.get(xrootd_url + directory).content == CONTENT
 
 
-def test_gfal_overwrite_by_a_pull_replaces_the_file(site, xrootd_url, directory):
-    site.write_file(directory, CONTENT)
-    assert copy(site, directory, Destination=xrootd_url + directory).startswith("success")
-    site.write_file(directory, b"previous")
-    run_client(site, "gfal-copy", "-f", "--copy-mode", "pull", xrootd_url + directory, site.endpoints[0] + directory)
-    assert site.read_file(directory) == CONTENT
-
-
 def test_gfal_copy_pushes_and_pulls(site, xrootd_url, directory):
     site.write_file(f"{directory}/source", CONTENT)
     base, remote_url = site.endpoints[0] + directory, xrootd_url + directory

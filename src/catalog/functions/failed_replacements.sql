@@ -37,17 +37,3 @@ BEGIN
     '%s is a complete file, not the remains of the failed upload; it can be deleted %s s after that upload',
     request->>'path', get_cleanup_window_s()));
 END $$;
-
-CREATE FUNCTION check_overwrite_cleanup(request jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  id bigint := (resolve_path(request->>'path')).entry_id;
-  key uuid := get_reader_key(request);
-BEGIN
-  PERFORM FROM open_transfers
-  WHERE reader_key = key AND read_id = 'overwrite' AND file_id = id
-        AND bypass_index(uptime_s) >= get_service_time() - get_cut_read_lifetime_s();
-  IF NOT FOUND THEN RETURN '{}'; END IF;
-  RETURN make_error('precondition_failed', format(
-    '%s is the complete file that gfal-copy has failed to replace; for %s s, only gfal-rm with a dav:// or davs:// URL '
-    'or another client can delete it', request->>'path', get_cut_read_lifetime_s()));
-END $$;
