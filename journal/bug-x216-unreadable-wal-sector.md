@@ -13,6 +13,7 @@ That also covers a segment that cannot be opened, and a timeline history. There 
 
 **Cost.** Two transient read errors in one term cause a failover.
 
-**Limit.** A sole member, or a primary without which the others cannot elect, keeps leading, because no other member could supply the segment as the primary.
+**Still open.** A sole member, or a primary without which the others cannot elect, keeps leading, and commits wait. Nothing is lost. Not tried: a
+backup node that resumes inside a segment, which `pg_receivewal` cannot do. The expected failure is the second test of `tests/system/test_unreadable_wal.py`.
 
 **Test.** `test_primary_resigns_if_it_cannot_read_the_segment_that_a_backup_node_streams`, and `ServerLog.FindsUnreadableWal`.
