@@ -66,7 +66,7 @@ Status check_disk_id(const Disk& disk, const std::string& disk_id, const Result<
   const std::string expected_id = replacement_id.value_or(recorded_id.value_or(disk_id));
   if (disk_id == expected_id) return {};
   return make_error(ErrorCode::precondition_failed, "{} has disk_id {}, but {} {}", disk.directory.native(), disk_id,
-                    replacement_id ? "`replace-disk` has accepted" : "the catalog records", expected_id);
+                    expected_id == recorded_id ? "the catalog records" : "`replace-disk` has accepted", expected_id);
 }
 
 // The generation of the disk at the directory's last admission or `replace-disk`. A copy has its original's.

@@ -130,6 +130,7 @@ def test_replaced_library_is_rewritten_and_its_previous_disk_is_refused(cluster)
         replace_disk(cluster, "library-0")
     contents |= write_evicted_files(cluster, "/late")
     check_repair(cluster, contents)
+    replace_disk(cluster, "library-0")  # After the admission, so it stays pending.
     copies = [get_copies(cluster, path) for path in contents]
     with unmount(cluster.directory, "library-0"):
         previous_disk.rename(cluster.library_directories[0])
