@@ -10,12 +10,16 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import requests
 from harness import BIN_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
+from test_reclaim_progress import check_rewritten_files, write_single_copy_files
+from test_segment_streams import FILE_BYTES, fill_buffer_nodes, wait_until_reclaimed
 
 POINT_NAMES = sorted({
     name for path in REPOSITORY_DIRECTORY.glob("src/*/*.cc")
     for arguments in re.findall(r"FTA_FAULT_POINT\(([^;]*)\);", path.read_text())
     for name in re.findall(r'"([^"]+)"', arguments)
     if name != "drive.before_memory_write."})  # Only a prefix, which a unit test completes with a drive's name.
+# A repack reaches these only if no buffer node can hold its file, so they have a test of their own.
+STREAM_POINT_NAMES = [name for name in POINT_NAMES if name.startswith("stream.")]
 GROUP_COUNT = 6
 
 
@@ -98,20 +102,43 @@ def run_life_cycle(cluster, directory, point_name):
     wait_until(lambda: get_status(cluster)["reclaim"]["oldest_delete_age_s"] is None)
 
 
+def check_nothing_is_stored(cluster, point_name):
+    wait_until(lambda: get_status(cluster)["buffer"]["used_bytes"] == 0, description=f"empty buffer after {point_name}")
+    assert get_status(cluster)["tape"]["live_bytes"] == 0
+    cluster.check_audit()
+
+
 @pytest.mark.timeout(900)
 @pytest.mark.settings(reclaim_deadline_s=5, upload_commit_timeout_s=2)
 @pytest.mark.parametrize("group_index", range(GROUP_COUNT))
 def test_crash_at_every_point_loses_and_leaks_nothing(cluster, group_index):
     for name in POINT_NAMES[group_index::GROUP_COUNT]:
+        if name in STREAM_POINT_NAMES:
+            continue
         with restart_crashed_nodes(cluster):
             # One life cycle can take a single node past the point, so every node is armed, and each crashes once.
             with cluster.arm_fault_point(name, "crash") as fault_point:
                 run_life_cycle(cluster, f"/{name}", name)
                 assert fault_point.get_reached_nodes(), f"no node reached {name}"
         cluster.up()
-        wait_until(lambda: get_status(cluster)["buffer"]["used_bytes"] == 0, description=f"empty buffer after {name}")
-        assert get_status(cluster)["tape"]["live_bytes"] == 0
-        cluster.check_audit()
+        check_nothing_is_stored(cluster, name)
+
+
+@pytest.mark.settings(buffer_capacity_bytes="2MB", buffer_nodes=2, drives=4, reclaim_deadline_s=10, catalog_members=1)
+@pytest.mark.parametrize("name", STREAM_POINT_NAMES)
+def test_crash_at_every_stream_point_loses_and_leaks_nothing(cluster, name):
+    contents = write_single_copy_files(cluster, FILE_BYTES)
+    fill_buffer_nodes(cluster)
+    with restart_crashed_nodes(cluster), cluster.arm_fault_point(name, "crash") as fault_point:
+        send(cluster, "DELETE", "/data/0", 204)
+        wait_until_reclaimed(cluster, contents.pop("/data/0"))
+        assert fault_point.get_reached_nodes(), f"no node reached {name}"
+    cluster.up()
+    check_rewritten_files(cluster, contents)
+    for path in ("/data", "/unarchived"):
+        send(cluster, "DELETE", path, 204, headers={"Depth": "infinity"})
+    wait_until(lambda: get_status(cluster)["reclaim"]["oldest_delete_age_s"] is None)
+    check_nothing_is_stored(cluster, name)
 
 
 def test_point_names_are_those_in_the_program():
