@@ -62,7 +62,7 @@ a round trip of 40 ms, `rclone delete` failed all three attempts, because some P
 a delayed PUT from a lost one. Counting only the MKCOLs from before the DELETE would end the guard for every parallel upload, because later PUTs
 consume those. The rule stays, since a refused delete is reported and loses nothing.
 
-**Still open.** All but the second have an expected failure in `tests/system/test_client_defects.py`.
+**Still open.** Each case has an expected failure in `tests/system/test_client_defects.py`.
 
 | Case | Why |
 |---|---|

@@ -38,3 +38,6 @@ a test that expected a superseded directory to be accepted while the catalog was
 
 Another independent test found that an unused replacement, although superseded, kept its machine from accepting the current directory when that was copied back.
 The pending replacement now has its generation, and a directory of a later one ends it. If the catalog was down at the command, the alarm asks for another `replace-disk`.
+
+**Still open.** That refusal of the current directory, after a command without the catalog. Expected failure:
+`test_directory_moves_back_after_an_unused_replacement_without_the_catalog`.

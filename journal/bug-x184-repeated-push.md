@@ -20,3 +20,5 @@ client needs a new key: HTTP cannot tell a PUT that was lost from one that was o
 the last block, and XRootD, which truncates at the head of a PUT, kept a short file. An attempt now reads the record again just before
 each head, for one more catalog call. A pause between that call and the head remains possible: only the destination could fence it.
 Test: `test_late_push_does_not_truncate_the_file_of_its_repeat`.
+
+**Still open.** That last window. `test_delayed_put_does_not_truncate_the_file_of_its_repeat`, an expected failure, delays the head in a relay.

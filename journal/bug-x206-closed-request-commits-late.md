@@ -12,3 +12,6 @@ before their catalog call. Cost: a client that closes only its sending direction
 FIN is lost, or whose gateway pauses after the check, still has an unknown outcome; only an `Idempotency-Key` fences that.
 
 **Test.** `test_request_on_a_closed_connection_changes_nothing` in `tests/system/test_abandoned_requests.py`.
+
+**Still open.** The lost FIN, which `test_abandoned_delete_whose_close_is_lost_keeps_a_newer_file` shows as an expected failure, and the pause
+after the check.

@@ -9,3 +9,5 @@
 **Fix.** It also sends HEAD first, and fails if that finds a file. At such a destination, the check is not atomic.
 
 **Test.** `test_exclusive_push_keeps_an_existing_file_on_xrootd` in `tests/system/test_third_party_copy.py`.
+
+**Still open.** A file that appears between the HEAD and the PUT. Expected failure: `test_exclusive_push_keeps_a_file_that_appears_before_its_put`.

@@ -16,3 +16,6 @@ The hang was injected with a preloaded library.
 **Follow-up.** An independent test of the fix, run by a model, found that with TLS `up` blocked while it copied the certificates to a running member's hung disk.
 A child process now copies them. After 20 s `up` fails, and the nodes that it started keep running. The test is
 `test_hung_disk_of_a_running_member_does_not_block_up_under_tls`.
+
+**Still open.** The launcher reads without a timeout the directory of a running backup node, and `node.lock` and `node.json` after a node has
+exited during its start. The latter is known only from the code. Expected failure: `test_hung_disk_of_a_running_backup_node_does_not_block_up`.

@@ -12,3 +12,5 @@
 as does any overwrite on a copy-on-write file system.
 
 **Test.** `test_node_restarts_while_the_cluster_directory_is_full`.
+
+**Still open.** The cases under Cost. That test has an expected failure for a changed configuration.

@@ -17,4 +17,9 @@ contains. If it cannot ask the catalog, it saves its exact position.
 connection to that catalog and was stopped before it returned. A restarted scheduler no longer detects the loss of a term that has only the
 launcher's commits, such as `replace-disk`.
 
+**Why the remaining halt is no bug.** Once a buffer or tape node has joined, the stale catalog can have confirmed requests and ordered unlinks or
+tape writes that the complete backup lacks. That backup is then older than what the node has seen, and R7 requires the halt. A scheduler without a
+connection cannot exclude such a join. The `commit` case of `test_complete_backup_after_a_stale_one` asserts the halt, and
+[the manual](../docs/backup.md) says how to accept the restored catalog.
+
 **Tests.** `tests/system/test_second_restore.py`, and the last test of `tests/catalog/test_terms.py`.

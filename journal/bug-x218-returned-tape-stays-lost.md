@@ -13,3 +13,5 @@ behind an unreadable label: the files are `UNAVAILABLE`, and the sweep restarts 
 **Cost.** The scan reads the label of each lost tape. A cartridge that returns only in part, or for a second time in one generation, is found by the sweep or a recall as before.
 
 **Test.** `test_files_are_no_longer_lost_once_their_replaced_libraries_return`.
+
+**Still open.** The two cases under Cost. Expected failure: `test_intact_file_is_no_longer_lost_once_a_part_of_its_tape_returns`.

@@ -7,7 +7,8 @@ import threading
 
 import pytest
 
-from http_relay import run_relay
+import known_bugs
+from http_relay import run_relay, serve_relay
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 
@@ -32,6 +33,22 @@ def test_request_on_a_closed_connection_changes_nothing(shared_cluster, director
     problem = send_and_close(shared_cluster, method, target.format(path=directory), body.format(path=directory),
                              f"{directory}-moved")
     assert shared_cluster.read_file(directory) == b"content" and b"the client closed the connection" in problem
+
+
+@known_bugs.expect_failure("X206: an abandoned request commits late if the gateway does not receive the client's FIN")
+def test_abandoned_delete_whose_close_is_lost_keeps_a_newer_file(shared_cluster, directory):
+    shared_cluster.write_file(directory, b"previous")
+    delete_ended = threading.Event()
+    with serve_relay(shared_cluster, after_response=lambda _: delete_ended.set()) as url:  # It forwards no FIN.
+        with shared_cluster.arm_fault_point("delete.before_commit", "pause", role="buffer") as point:
+            with contextlib.closing(http.client.HTTPConnection(url.removeprefix("http://"))) as client:
+                client.request("DELETE", directory, headers={"Authorization": f"Bearer {shared_cluster.admin_token}"})
+                point.wait_until_reached()
+            shared_cluster.write_file(directory, b"newer")
+        assert delete_ended.wait(60)
+    status = shared_cluster.get(directory).status_code
+    with known_bugs.check_promise():
+        assert status != 404
 
 
 def test_query_on_a_half_closed_connection_is_answered(shared_cluster):

@@ -172,6 +172,19 @@ def test_rclone_cleanup_after_a_lost_upload_to_the_root_keeps_the_file(shared_cl
         assert shared_cluster.read_file(directory) == b"previous"
 
 
+@known_bugs.expect_failure("X9: a second rclone's listing makes the cleanup of a lost upload look deliberate")
+def test_rclone_cleanup_after_a_lost_upload_and_a_second_listing_keeps_the_file(shared_cluster, directory, tmp_path):
+    def drop_upload_and_list(request):
+        drop_upload(request)
+        if request.command == "DELETE":
+            run_client(shared_cluster, "rclone", "lsf", f":webdav:{directory}")
+
+    fail_upload(shared_cluster, f"{directory}/file", tmp_path, after_head=drop_upload_and_list)
+    status = shared_cluster.get(f"{directory}/file").status_code
+    with known_bugs.check_promise():
+        assert status != 404
+
+
 def test_other_rclone_transfers_do_not_end_the_protection_of_a_lost_upload(shared_cluster, directory, tmp_path):
     def copy_and_drop(request):
         if request.command == "PUT":

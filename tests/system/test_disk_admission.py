@@ -3,11 +3,13 @@
 import json
 import os
 import shlex
+import shutil
 import subprocess
 
 import pytest
 
 import harness
+import known_bugs
 from inventory_harness import Inventory
 from test_disk_identity import get_disk_alarms, replace_disk, unmount, wait_for_disk_alarms
 from test_launcher import create_certificate
@@ -51,6 +53,20 @@ static long call_with_path(long number, const char* path, int flags, int mode) {
 
 int access(const char* path, int mode) { return call_with_path(SYS_faccessat, path, mode, 0); }
 int open(const char* path, int flags, int mode) { return call_with_path(SYS_openat, path, flags, mode); }
+"""
+
+
+# Blocks each stat(2) of the path in the macro DIRECTORY.
+HUNG_STAT_SOURCE = r"""
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int stat(const char* path, void* status) {
+  const int working_directory = -100;
+  while (strcmp(path, DIRECTORY) == 0 && write(STDERR_FILENO, "stat hangs\n", 11)) pause();
+  return syscall(SYS_newfstatat, working_directory, path, status, 0);
+}
 """
 
 
@@ -198,17 +214,34 @@ def test_hung_disk_of_a_running_member_does_not_block_up_under_tls(make_cluster,
     assert all(node["pid"] for node in cluster.get_nodes(is_current=True))
 
 
+@known_bugs.expect_failure("X210: up reads the directory of a running backup node without a timeout")
+@pytest.mark.settings(catalog_members=1, backup_nodes=1)
+def test_hung_disk_of_a_running_backup_node_does_not_block_up(cluster, tmp_path):
+    environment = compile_disk_fault(HUNG_STAT_SOURCE, cluster.up("--wait").get_data_directory("backup-0"), tmp_path)
+    try:
+        cluster.run_fta("cluster", "up", "--wait", env=environment, timeout_s=30)
+    except subprocess.TimeoutExpired as error:
+        assert b"stat hangs" in error.stderr
+        raise known_bugs.KnownBug("up did not return") from error
+
+
 @needs_mount_namespace
-def test_node_restarts_while_the_cluster_directory_is_full(make_cluster, tmp_path):
+@pytest.mark.parametrize("has_changed_configuration", [False, pytest.param(True, marks=known_bugs.expect_failure(
+    "X211: up starts no node if it has no space for a changed configuration"))])
+def test_node_restarts_while_the_cluster_directory_is_full(make_cluster, tmp_path, has_changed_configuration):
     inventory = Inventory(make_cluster, 176, backup_nodes=0)
     inventory.entries[3] = 'nodes = [{role = "buffer", data_directory = "../buffer"}]'
     inventory.write_file()
+    first_path = shutil.copy2(inventory.path, inventory.directory / "first.toml")
+    if has_changed_configuration:
+        inventory.settings["scrub_pause_s"] = 123
+        inventory.write_file()
     directory, program = inventory.hosts[3].directory, harness.BIN_DIRECTORY / "fta"
     directory.mkdir(exist_ok=True)
     script = """set -e
         mount -t tmpfs -o size=1M tmpfs "$1"
         trap 'rm -f "$1/filler"; "$0" cluster down --dir "$1"' EXIT
-        "$0" cluster up --inventory "$2" --host host3
+        "$0" cluster up --inventory "$4" --host host3
         "$0" cluster kill --dir "$1" host3-buffer
         cat /dev/zero > "$1/filler" 2> /dev/null || echo filled
         "$0" cluster up --inventory "$2" --host host3
@@ -216,6 +249,8 @@ def test_node_restarts_while_the_cluster_directory_is_full(make_cluster, tmp_pat
         "$0" cluster down --dir "$1"
     """
     result = subprocess.run(["unshare", "--mount", "sh", "-c", script, program, directory, inventory.path,
-                             tmp_path / "status.json"], capture_output=True, text=True)
-    assert "filled" in result.stdout and result.returncode == 0, result
+                             tmp_path / "status.json", first_path], capture_output=True, text=True)
+    assert "filled" in result.stdout and (result.returncode == 0 or "No space left" in result.stderr), result
+    with known_bugs.check_promise():
+        assert result.returncode == 0, result
     assert json.loads((tmp_path / "status.json").read_text())["nodes"][0]["pid"]

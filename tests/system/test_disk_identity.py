@@ -8,10 +8,11 @@ import pytest
 import requests
 
 import harness
+import known_bugs
 from harness import run_fta, wait_until
 from test_launcher import INVENTORY_HOST
 from test_tape_recovery import (check_recall_from_first_library, check_repair, get_copies, get_server_names,
-                                write_evicted_files, write_files)
+                                get_tape_path, write_evicted_files, write_files)
 
 pytestmark = pytest.mark.settings(catalog_members=1, library_scan_interval_s=0.05, scrub_pause_s=0.1)
 LIBRARIES = ["library-0", "library-1"]
@@ -104,8 +105,8 @@ def test_batch_in_flight_during_an_unmount_reaches_the_real_disk(cluster):
     check_recall_from_first_library(cluster, contents)
 
 
-def test_files_are_no_longer_lost_once_their_replaced_libraries_return(cluster):
-    contents = write_evicted_files(cluster)
+def lose_and_return_libraries(cluster, contents):
+    """Leaves the cluster stopped, with its drives down and `contents` recorded as lost."""
     cluster.down()
     with unmount(cluster.directory, *LIBRARIES):
         for name in LIBRARIES:
@@ -116,10 +117,30 @@ def test_files_are_no_longer_lost_once_their_replaced_libraries_return(cluster):
         cluster.down()
     for name in LIBRARIES:
         replace_disk(cluster, name)
+
+
+def test_files_are_no_longer_lost_once_their_replaced_libraries_return(cluster):
+    contents = write_evicted_files(cluster)
+    lose_and_return_libraries(cluster, contents)
     cluster.up().wait_for_locality(list(contents), ["UNAVAILABLE"])
     cluster.run_fta("drive", "up", "--all")
     check_repair(cluster, contents)
     assert cluster.recall(list(contents)) == contents
+
+
+@known_bugs.expect_failure("X218: the intact files of a tape that returns only in part stay LOST until its sweep")
+def test_intact_file_is_no_longer_lost_once_a_part_of_its_tape_returns(cluster):
+    contents = write_evicted_files(cluster, file_count=12, size=10_000)  # More files than drives, so some share a tape.
+    copies = sorted((copy, path) for path in contents for copy in get_copies(cluster, path))
+    last_positions = {copy.tape: copy.position for copy, _ in copies}
+    intact_paths = [path for copy, path in copies if copy.position < last_positions[copy.tape]]
+    assert intact_paths
+    lose_and_return_libraries(cluster, contents)
+    for tape, position in last_positions.items():
+        os.truncate(get_tape_path(cluster, tape), position)
+    cluster.up("--wait").wait_for_locality(intact_paths, ["LOST", "UNAVAILABLE"])
+    with known_bugs.check_promise():
+        cluster.wait_for_locality(intact_paths, ["UNAVAILABLE"], timeout_s=5)
 
 
 def test_replaced_library_is_rewritten_and_its_previous_disk_is_refused(cluster):

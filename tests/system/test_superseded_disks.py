@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+import known_bugs
 import test_revocation_timing
 from harness import wait_until
 from inventory_harness import FULL_HOST, Inventory
@@ -33,12 +34,12 @@ def assign_disk(inventory, source_index, target_index):
     inventory.write_file()
 
 
-def move_disk(inventory, source_index, target_index):
+def move_disk(inventory, source_index, target_index, arguments=("--wait",)):
     source, target = inventory.hosts[source_index], inventory.hosts[target_index]
     source.down()
     shutil.copytree(source.directory / "moved", target.directory / "moved", dirs_exist_ok=True)
     assign_disk(inventory, source_index, target_index)
-    inventory.start_host(target_index, "--wait")
+    inventory.start_host(target_index, *arguments)
 
 
 def replace_disk_with_catalog(host):
@@ -150,24 +151,45 @@ def replace_disk_without_catalog(inventory, index, **options):
     inventory.start_host(0)
 
 
-@pytest.mark.parametrize("is_catalog_down", [False, True])
-def test_unused_replacement_is_superseded_by_a_later_one(make_cluster, make_clock_environment, is_catalog_down):
+def supersede_unused_replacement(make_cluster, is_catalog_down, **options):
+    """Returns the inventory. `options` apply to a `replace-disk` without the catalog."""
     inventory = start_inventory(make_cluster, "library")
     former = inventory.hosts[FORMER]
     former.down()
     shutil.rmtree(former.directory / "moved")
     if is_catalog_down:
-        replace_disk_without_catalog(inventory, FORMER, env=make_clock_environment("+1d"))
+        replace_disk_without_catalog(inventory, FORMER, **options)
     else:
         replace_disk_with_catalog(former)
     assign_disk(inventory, FORMER, CURRENT)
     inventory.start_host(CURRENT)
     replace_disk_with_catalog(inventory.hosts[CURRENT])
     inventory.start_host(CURRENT, "--wait")
+    return inventory
+
+
+@pytest.mark.parametrize("is_catalog_down", [False, True])
+def test_unused_replacement_is_superseded_by_a_later_one(make_cluster, make_clock_environment, is_catalog_down):
+    inventory = supersede_unused_replacement(make_cluster, is_catalog_down, env=make_clock_environment("+1d"))
     check_former_host_is_refused(inventory)
     if not is_catalog_down:
-        former.down()
+        inventory.hosts[FORMER].down()
         move_disk(inventory, CURRENT, FORMER)
+
+
+@known_bugs.expect_failure("X181: an unused replace-disk without the catalog refuses the directory that is moved back")
+def test_directory_moves_back_after_an_unused_replacement_without_the_catalog(make_cluster):
+    inventory = supersede_unused_replacement(make_cluster, is_catalog_down=True)
+    wait_until(lambda: list_serving_hosts(inventory) == [CURRENT])
+    move_disk(inventory, CURRENT, FORMER, arguments=())
+
+    def is_refused():
+        return "`replace-disk` has accepted" in inventory.hosts[FORMER].get_nodes(is_current=True)[0]["detail"]
+
+    wait_until(lambda: is_refused() or FORMER in list_serving_hosts(inventory))
+    serving_hosts = list_serving_hosts(inventory)
+    with known_bugs.check_promise():
+        assert FORMER in serving_hosts
 
 
 def test_replace_disk_without_the_catalog_does_not_admit_a_superseded_directory(make_cluster):

@@ -8,8 +8,10 @@ import http.client
 import http.server
 import os
 import pathlib
+import select
 import shutil
 import socket
+import socketserver
 import subprocess
 import tempfile
 import threading
@@ -19,6 +21,7 @@ import zlib
 import pytest
 import requests
 
+import known_bugs
 from harness import DEFAULT_SETTINGS, check_problem, run_client, wait_until
 
 CONTENT = os.urandom(3 << 20)
@@ -85,8 +88,35 @@ def peer():
 
 
 @pytest.fixture(scope="module")
-def site(make_module_cluster, xrootd_url, peer):
-    hosts = ",".join(url.removeprefix("http://") for url in (xrootd_url, peer.url))
+def xrootd_relay(xrootd_url):
+    """A TCP relay. It delays the head of the next PUT until the function that it pops from `put_hooks` returns, and
+    sets `is_put_answered` once XRootD has sent anything in reply."""
+    relay = types.SimpleNamespace(put_hooks=[], is_put_answered=threading.Event())
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with (contextlib.suppress(ConnectionError),
+                  socket.create_connection(("127.0.0.1", int(xrootd_url.rpartition(":")[2]))) as xrootd):
+                targets = {self.request: xrootd, xrootd: self.request}
+                while data := (source := select.select(targets, [], [])[0][0]).recv(1 << 16):
+                    is_delayed = data.startswith(b"PUT /") and bool(relay.put_hooks)
+                    if is_delayed:
+                        relay.put_hooks.pop()()
+                    targets[source].sendall(data)
+                    if is_delayed and xrootd.recv(1, socket.MSG_PEEK):
+                        relay.is_put_answered.set()
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads = True
+        relay.url = f"http://127.0.0.1:{server.server_address[1]}"
+        threading.Thread(target=server.serve_forever).start()
+        yield relay
+        server.shutdown()
+
+
+@pytest.fixture(scope="module")
+def site(make_module_cluster, xrootd_url, xrootd_relay, peer):
+    hosts = ",".join(url.removeprefix("http://") for url in (xrootd_url, xrootd_relay.url, peer.url))
     return make_module_cluster().up(**DEFAULT_SETTINGS, third_party_copy_hosts=hosts)
 
 
@@ -129,6 +159,39 @@ def test_late_push_does_not_truncate_the_file_of_its_repeat(site, xrootd_url, di
             assert push_file(1).startswith("success")
     assert "another request" in late_attempt.result()
     assert requests.get(xrootd_url + directory).content == CONTENT
+
+
+@known_bugs.expect_failure("X207: a push with Overwrite: F replaces a file that XRootD stores after the push's HEAD")
+def test_exclusive_push_keeps_a_file_that_appears_before_its_put(site, xrootd_url, xrootd_relay, directory):
+    url, responses = xrootd_url + directory, []
+    site.write_file(directory, b"pushed")
+    xrootd_relay.put_hooks = [lambda: responses.append(requests.put(url, b"other"))]
+    xrootd_relay.is_put_answered.clear()
+    copy(site, directory, Destination=xrootd_relay.url + directory, Overwrite="F", Credential="none")
+    assert xrootd_relay.is_put_answered.wait(60) and responses[0].ok
+    content = requests.get(url).content
+    with known_bugs.check_promise():
+        assert content == b"other"
+
+
+@known_bugs.expect_failure("X184: the delayed head of a push's PUT truncates the file that its repeat has delivered")
+def test_delayed_put_does_not_truncate_the_file_of_its_repeat(site, xrootd_url, xrootd_relay, directory):
+    def push_file(endpoint):
+        return site.request("COPY", directory, endpoint=endpoint, headers=headers).text.splitlines()[-1]
+
+    site.write_file(directory, CONTENT)
+    headers, outcomes = {"Destination": xrootd_relay.url + directory, "Idempotency-Key": directory}, []
+    xrootd_relay.put_hooks = [lambda: outcomes.append(push_file(1))]
+    xrootd_relay.is_put_answered.clear()
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        # The pause keeps the first attempt from claiming the delivery, however long the repeat takes.
+        with site.arm_fault_point("read.before_open", "pause", node_names=["buffer-0"]):
+            late_attempt = pool.submit(push_file, 0)
+            assert xrootd_relay.is_put_answered.wait(60)
+    assert outcomes[0].startswith("success") and late_attempt.result().startswith("failure")
+    is_intact = requests.get(xrootd_url + directory).content == CONTENT
+    with known_bugs.check_promise():
+        assert is_intact
 
 
 def test_gfal_copy_pushes_and_pulls(site, xrootd_url, directory):
