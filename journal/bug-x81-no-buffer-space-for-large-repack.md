@@ -44,7 +44,7 @@ The tests are `tests/system/test_segment_streams.py`, `src/scheduler/stream_dema
 **Still open.** The same three cases in a pool with one usable drive, which are the `one_drive` expected failures. That drive
 cannot read and write at once, no node may exceed its capacity, and neither an unarchived nor a pinned file may be evicted.
 A repack also waits for buffer space if the file must be read from another tape, because its own copy is damaged. A stream from
-that tape was not tried.
+that tape was not tried. The expected failure is `test_file_with_a_copy_on_another_tape_is_repacked_without_buffer_space`.
 
 **Two defects of the streams,** found by an independent test of the fix, run by a model. Drives were counted by pool, so a stream could hold a
 library's only drive for ever, without a writer, and starve its recalls. They are now counted by library. An only drive streams just
@@ -55,3 +55,13 @@ another pool. A stream now sends its own copies wherever their jobs are. The tes
 The same test paused one end of a stream, which held the other's drive for `idle_timeout_s`. The writer now gives up after about a lease
 timeout, and so does a reader that is asked to stop. An offered job is dropped once its stream has ended. The test is
 `test_write_mount_ends_when_the_server_of_its_stream_is_paused`.
+
+A second test by a model showed that a tape with only a damaged copy left then kept its library's only stream, because of the other
+pool's recall job. Tapes with a recall job of their own now come first. The test is
+`test_tape_with_nothing_to_send_leaves_the_stream_to_another`. Still open: while no such tape needs the stream, the damaged one is
+remounted for it without progress, and can precede another tape whose jobs are in another pool.
+
+That test also showed that steady recalls keep a library's only drive from streaming, even after the deadline, because
+`can_add_stream` yields to every read there. This is still open, and no fix was tried. One must let the guarantee promote the stream
+without again letting a stream that has no writer starve the recalls. The expected failure is
+`test_only_drive_of_a_library_starts_with_an_overdue_stream`.

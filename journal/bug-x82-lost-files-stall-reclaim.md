@@ -34,7 +34,8 @@ two in `tests/catalog/test_lost_prefixes.py`, and the second case of the system 
 whose trailer was damaged too, and reported the tape as lost. The check guards against an old disk's cartridge. It is now skipped
 if the cartridge memory covers the end of data, and the last file is lost or a repack has just truncated the tape after it. The segment is never
 overwritten. Cost: one index lookup for each mount, and such a mount no longer finds that damage. A tape whose trailer was already reported
-before the upgrade, or whose memory is blank too, keeps its tail until the lost file is deleted. The test is
+before the upgrade, or whose memory is blank too, keeps its tail until the lost file is deleted; the expected failure is
+`test_deleted_file_after_a_reported_trailer_is_erased`. The test of the fix is
 `test_deleted_file_after_a_lost_file_without_its_trailer_is_erased`, which restores the bytes and recalls the file.
 
 The first version let the erase mount report the loss, and ended it once the file's read had failed too. An independent test, run by a

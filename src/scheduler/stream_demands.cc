@@ -62,6 +62,9 @@ std::vector<MountId> add_stream_demands(const ClusterState& state, const Reclaim
       tapes.push_back(tape);
   }
   std::stable_partition(tapes.begin(), tapes.end(), has_streaming_mount);
+  // A tape without a queue of its own can have nothing to send, for example if its copies are damaged.
+  std::stable_partition(tapes.begin(), tapes.end(),
+                        [&](const TapeState* tape) { return find_oversize_queue(state, tape->tape_id) != nullptr; });
   std::map<LibraryId, int> stream_counts;
   std::set<TapeId> streaming_tape_ids;
   for (const TapeState* tape : tapes) {

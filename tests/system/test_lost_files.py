@@ -4,8 +4,10 @@ import os
 
 import pytest
 
+import known_bugs
 from harness import wait_until
-from test_tape_recovery import count_tapes_containing, flip_bit, get_copies, write_evicted_files
+from test_tape_recovery import (count_tapes_containing, flip_bit, get_copies, get_tape_column, get_tape_path,
+                                write_evicted_files)
 
 pytestmark = pytest.mark.settings(catalog_members=1)
 
@@ -81,3 +83,30 @@ def test_deleted_file_after_a_lost_file_without_its_trailer_is_erased(cluster, i
     for position in positions:
         flip_bit(cluster, copy.tape, position)
     assert cluster.recall([first_path, lost_path]) == {path: contents[path] for path in (first_path, lost_path)}
+
+
+@known_bugs.expect_failure("X82: an unreadable trailer that counts as a loss of its tape keeps the tail after it")
+@pytest.mark.settings(tape_copies=1, libraries=1, tape_servers=1, drives=1, reclaim_deadline_s=10)
+@pytest.mark.parametrize("is_memory_restored", [False, True], ids=["blank_memory", "recorded_loss"])
+def test_deleted_file_after_a_reported_trailer_is_erased(cluster, is_memory_restored):
+    """With its memory restored, the tape is like one whose trailer an earlier version has reported."""
+    contents = write_evicted_files(cluster, file_count=2)
+    lost_path, deleted_path = sorted(contents, key=lambda path: get_copies(cluster, path))
+    copy = get_copies(cluster, lost_path)[0]
+    assert get_copies(cluster, deleted_path)[0].tape == copy.tape
+    for offset in (copy.length // 2, copy.length - 1):
+        flip_bit(cluster, copy.tape, copy.position + offset)
+    servers = cluster.get_node_names("tape")
+    memory_path = get_tape_path(cluster, copy.tape).with_suffix(".memory")
+    cluster.kill(*servers)
+    memory = memory_path.read_bytes()
+    memory_path.unlink()
+    cluster.start(*servers)
+    cluster.run_fta("rm", deleted_path)  # The erase is the first mount. A read would rewrite the memory.
+    wait_until(lambda: get_tape_column(cluster, copy.tape, "has_salvageable_data"), 30, "the trailer's report")
+    if is_memory_restored:
+        cluster.kill(*servers)
+        memory_path.write_bytes(memory)
+        cluster.start(*servers)
+    with known_bugs.check_promise():
+        wait_until(lambda: count_tapes_containing(cluster, contents[deleted_path]) == 0, 10, "the erase")
