@@ -74,6 +74,7 @@ struct BufferNode::Parts {
     health.fill_report(report);
     if (const Status status = local.get_disk_status(); !status) {
       report.buffer.ingest_available_bytes = 0;
+      report.buffer.sole_upload_bytes = 0;
       report.buffer.recall_available_bytes = 0;
       report.buffer.repack_available_bytes = 0;
       report.buffer.max_recall_file_bytes = 0;

@@ -390,12 +390,13 @@ catalog::BufferReport ReplicaTable::get_report() const {
   const std::lock_guard lock(mutex_);
   const int64_t storable_bytes = std::max<int64_t>(file_system_limit_bytes_ - ledger_.get_total_held_bytes(), 0);
   const auto clamp_bytes = [&](int64_t byte_count) { return std::min(byte_count, storable_bytes); };
+  const int64_t ingest_available_bytes = clamp_bytes(ledger_.get_available_bytes(SpaceClass::ingest));
   return {.capacity_bytes = ledger_.get_capacity_bytes(),
           .used_bytes = used_bytes_,
           .ingest_bytes = ledger_.get_held_bytes(SpaceClass::ingest),
           .recall_bytes = ledger_.get_held_bytes(SpaceClass::recall),
           .repack_bytes = ledger_.get_held_bytes(SpaceClass::repack),
-          .ingest_available_bytes = clamp_bytes(ledger_.get_available_bytes(SpaceClass::ingest)),
+          .ingest_available_bytes = ingest_available_bytes,
           .recall_available_bytes = clamp_bytes(ledger_.get_available_bytes(SpaceClass::recall)),
           .repack_available_bytes = clamp_bytes(ledger_.get_available_bytes(SpaceClass::repack)),
           .recall_limit_bytes = ledger_.get_limit_bytes(SpaceClass::recall),
@@ -404,6 +405,7 @@ catalog::BufferReport ReplicaTable::get_report() const {
           .max_repack_file_bytes = clamp_bytes(ledger_.get_max_file_bytes(SpaceClass::repack)),
           .max_oversize_recall_bytes = clamp_bytes(ledger_.get_max_oversize_bytes(SpaceClass::recall)),
           .max_oversize_repack_bytes = clamp_bytes(ledger_.get_max_oversize_bytes(SpaceClass::repack)),
+          .sole_upload_bytes = ingest_available_bytes - clamp_bytes(ledger_.get_multi_file_bytes(SpaceClass::ingest)),
           .active_stream_count = reference_count_};
 }
 

@@ -68,6 +68,10 @@ int64_t SpaceLedger::get_unused_headroom_bytes() const {
 }
 
 int64_t SpaceLedger::get_available_bytes(SpaceClass space_class, int64_t reserved_bytes) const {
+  return compute_available_bytes(space_class, get_held_bytes(space_class) > reserved_bytes);
+}
+
+int64_t SpaceLedger::compute_available_bytes(SpaceClass space_class, bool has_other_file) const {
   const Account& own = get_account(space_class);
   const int64_t free_bytes = get_free_bytes();
   int64_t shared_bytes = free_bytes;
@@ -80,7 +84,7 @@ int64_t SpaceLedger::get_available_bytes(SpaceClass space_class, int64_t reserve
   int64_t max_bytes = free_bytes;
   if (space_class == SpaceClass::repack) {
     shared_bytes = std::max(shared_bytes, headroom_bytes);
-  } else if (own.held_bytes > reserved_bytes && (!is_oversize || keeps_oversize_headroom_)) {
+  } else if (has_other_file && (!is_oversize || keeps_oversize_headroom_)) {
     const Account& recall = get_account(SpaceClass::recall);
     const int64_t recall_floor_bytes =
         &own == &recall ? 0 : std::max<int64_t>(0, recall.floor_bytes - recall.held_bytes);

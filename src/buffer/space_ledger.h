@@ -55,6 +55,8 @@ class SpaceLedger {
   int64_t get_total_held_bytes() const;
   // For a file that has reserved_bytes already.
   int64_t get_available_bytes(SpaceClass space_class, int64_t reserved_bytes = 0) const;
+  // What several files could reserve together. Unlike the only file of a class, they must leave the headroom.
+  int64_t get_multi_file_bytes(SpaceClass space_class) const { return compute_available_bytes(space_class, true); }
   // The size up to which every file could be reserved now. Can exceed the limit of the class.
   int64_t get_max_file_bytes(SpaceClass space_class) const;
   // Files above the limit of the class could be reserved now up to this size, even if smaller ones could not. Zero if
@@ -82,6 +84,7 @@ class SpaceLedger {
 
   int64_t get_headroom_bytes() const { return std::ranges::max(headroom_bytes_); }
   int64_t get_unused_headroom_bytes() const;
+  int64_t compute_available_bytes(SpaceClass space_class, bool has_other_file) const;
   bool can_satisfy_claim(SpaceClass space_class) const;
   int64_t get_free_bytes() const { return capacity_bytes_ - get_total_held_bytes(); }
   // Whether a file of `total_bytes` is above the limit of its class, and the other files of the class are within it.

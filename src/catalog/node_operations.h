@@ -27,13 +27,14 @@ struct BufferReport {
   int64_t max_repack_file_bytes = 0;
   int64_t max_oversize_recall_bytes = 0;  // So does one file above the limit of its class, up to this size.
   int64_t max_oversize_repack_bytes = 0;
+  int64_t sole_upload_bytes = 0;  // The part of ingest_available_bytes that only the node's sole upload can reserve.
   int64_t active_stream_count = 0;
   int64_t slowness = 0;  // A buffer::Slowness. Not zero: the node is much slower than the others, which avoid it.
   bool operator==(const BufferReport&) const = default;
   FTA_FIELDS(BufferReport, capacity_bytes, ingest_available_bytes, recall_available_bytes, repack_available_bytes,
              active_stream_count, slowness, used_bytes, ingest_bytes, recall_bytes, repack_bytes, recall_limit_bytes,
              repack_limit_bytes, max_recall_file_bytes, max_repack_file_bytes, max_oversize_recall_bytes,
-             max_oversize_repack_bytes)
+             max_oversize_repack_bytes, sole_upload_bytes)
 };
 
 // The placement of replicas needs only this many of the fields, in the order of FTA_FIELDS.

@@ -165,7 +165,7 @@ json::value NodeTable::sum_reports() const {
     total.used_bytes += buffer.used_bytes;
     total.unevictable_bytes += buffer.ingest_bytes + buffer.recall_bytes + buffer.repack_bytes;
     if (node.info.is_ready && !node.info.is_draining) {
-      available_bytes_by_domain[node.info.failure_domain] += buffer.ingest_available_bytes;
+      available_bytes_by_domain[node.info.failure_domain] += buffer.ingest_available_bytes - buffer.sole_upload_bytes;
     }
   }
   total.ingest_available_bytes = sum_usable_bytes(available_bytes_by_domain);

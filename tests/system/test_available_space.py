@@ -49,6 +49,15 @@ def test_space_of_a_single_failure_domain_is_not_available(cluster):
     assert get_available_bytes(cluster) == 0
 
 
+@pytest.mark.settings(catalog_members=1, buffer_nodes=2, buffer_capacity_bytes="1MB")
+def test_idle_buffer_does_not_offer_the_repack_headroom(cluster):
+    write_archived_files(cluster, "/data", [300_000])
+    wait_until(lambda: get_gauges(cluster, "used_bytes") == [0, 0])
+    accepted_bytes = 2 * 630_000  # The capacity less the headroom and the floor of recall.
+    wait_until(lambda: get_available_bytes(cluster) == accepted_bytes, 20, "a status without the headroom")
+    assert 2 * 30_000 * len(cluster.fill_buffer(bytes(30_000))) == accepted_bytes
+
+
 @pytest.mark.settings(catalog_members=1, buffer_nodes=2, buffer_capacity_bytes="1GB")
 def test_available_space_follows_file_systems_below_the_capacity(cluster, small_directories):
     def wait_for_bytes_per_node(min_bytes, max_bytes):

@@ -115,7 +115,7 @@ def test_impossible_deadline_raises_the_alarm_and_holds_buffer_space_back_from_i
         return get_status()["buffer"]["ingest_available_bytes"]
 
     write_archived_files(cluster, "/data", [1000, 3_000_000])
-    idle_bytes = 27_000_000  # The capacity less the floors of recall and repack.
+    idle_bytes = 18_900_000  # The capacity less the floor of recall and the headroom of repack.
     wait_until(lambda: get_ingest_available_bytes() == idle_bytes)
     with cluster.arm_fault_point("recall.before_read", "pause", role="tape"):
         assert cluster.delete("/data/0").status_code == 204
