@@ -16,7 +16,7 @@ class Election {
   static constexpr double kResignTimeoutS = 5;
   static constexpr std::string_view kCreationForbiddenReason =
       "all members are empty, but the cluster has had a catalog; list its members, or run restore-catalog; a new "
-      "cluster needs new secrets";
+      "cluster needs new secrets in an empty directory on every machine";
 
   // `incarnation` must be positive and far from all earlier ones, because it is incremented for each new copy.
   // `configured_names` are the members in the inventory, or in the MemberHistory if that has as many.

@@ -3,12 +3,40 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <ext/stdio_filebuf.h>
 #include <iostream>
 
 #include "page_guard/page_table.h"
 
 namespace fta::catalog_member {
+namespace {
+
+// Several streams can fail in turn, each at its own offset.
+constexpr size_t kMaxWalReadErrorCount = 12;
+constexpr int kMinLastingErrorCount = 4;
+
+std::string strip_line_prefix(const std::string& line) { return line.substr(line.find("] ") + 2); }
+
+}  // namespace
+
+void WalReadErrors::record_error(std::string message) {
+  const std::lock_guard lock(mutex_);
+  latest_messages_.push_back(std::move(message));
+  if (latest_messages_.size() > kMaxWalReadErrorCount) latest_messages_.pop_front();
+}
+
+bool WalReadErrors::has_lasting_error() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(latest_messages_, [&](const std::string& message) {
+    return std::ranges::count(latest_messages_, message) >= kMinLastingErrorCount;
+  });
+}
+
+void WalReadErrors::clear() {
+  const std::lock_guard lock(mutex_);
+  latest_messages_.clear();
+}
 
 LogFinding classify_log_line(std::string_view line) {
   if (line.starts_with(page_guard::kDamageLinePrefix)) return LogFinding::damage;
@@ -46,9 +74,9 @@ Result<std::unique_ptr<ServerLog>> ServerLog::start(Verifier& verifier) {
     for (std::string line; std::getline(stream, line);) {
       std::cerr << line + '\n';
       const LogFinding finding = classify_log_line(line);
-      if (finding == LogFinding::damage) verifier.record_damage(line.substr(line.find("] ") + 2));
+      if (finding == LogFinding::damage) verifier.record_damage(strip_line_prefix(line));
       if (finding == LogFinding::suspicion || finding == LogFinding::wal_read_error) verifier.request_pass();
-      if (finding == LogFinding::wal_read_error) ++self.wal_read_error_count_;
+      if (finding == LogFinding::wal_read_error) self.wal_read_errors_.record_error(strip_line_prefix(line));
       if (finding == LogFinding::wal_wait) ++self.wal_wait_count_;
     }
   });

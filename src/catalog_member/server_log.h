@@ -2,7 +2,9 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
+#include <mutex>
 #include <thread>
 
 #include "catalog_member/verifier.h"
@@ -22,6 +24,20 @@ enum class LogFinding {
 
 LogFinding classify_log_line(std::string_view line);
 
+// Tells a lasting error, which every retry meets at the same position, from sporadic ones, which a retry passes.
+// There is no time window, because a failing read can be slow. Thread-safe.
+class WalReadErrors {
+ public:
+  // `message` names the file and the offset.
+  void record_error(std::string message);
+  bool has_lasting_error() const;
+  void clear();
+
+ private:
+  mutable std::mutex mutex_;
+  std::deque<std::string> latest_messages_;
+};
+
 class ServerLog {
  public:
   // `verifier` must outlive the result.
@@ -33,16 +49,14 @@ class ServerLog {
   int get_descriptor() const { return write_descriptor_; }
   // The number of LogFinding::wal_wait so far.
   int64_t get_wal_wait_count() const { return wal_wait_count_; }
-  // The number of LogFinding::wal_read_error since the last reset.
-  int64_t get_wal_read_error_count() const { return wal_read_error_count_; }
-  void reset_wal_read_error_count() { wal_read_error_count_ = 0; }
+  WalReadErrors& get_wal_read_errors() { return wal_read_errors_; }
 
  private:
   ServerLog() = default;
 
   int write_descriptor_ = -1;
   std::atomic<int64_t> wal_wait_count_ = 0;
-  std::atomic<int64_t> wal_read_error_count_ = 0;
+  WalReadErrors wal_read_errors_;
   std::jthread reader_;
 };
 

@@ -31,6 +31,25 @@ TEST(ServerLog, FindsUnreadableWal) {
             LogFinding::suspicion);
 }
 
+TEST(WalReadErrors, SporadicErrorsAreNotLasting) {
+  WalReadErrors errors;
+  for (int index = 0; index < 100; ++index) {
+    errors.record_error("offset " + std::to_string(index % 7));
+    EXPECT_FALSE(errors.has_lasting_error());
+  }
+}
+
+TEST(WalReadErrors, StreamsThatFailInTurnAreLasting) {
+  WalReadErrors errors;
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_FALSE(errors.has_lasting_error());
+    errors.record_error("offset " + std::to_string(index % 3));
+  }
+  EXPECT_TRUE(errors.has_lasting_error());
+  errors.clear();
+  EXPECT_FALSE(errors.has_lasting_error());
+}
+
 TEST(ServerLog, UserTextIsNoReport) {
   EXPECT_EQ(classify_message("P0001", "ERROR:  waiting for WAL to become available"), LogFinding::none);
   EXPECT_EQ(classify_message("P0001", "ERROR:  invalid page in block 3"), LogFinding::none);

@@ -22,7 +22,6 @@ namespace {
 
 constexpr size_t kMaxRequestBytes = 1 << 16;
 constexpr double kUnreachableTimeoutS = 10;
-constexpr int kMaxWalReadErrorCount = 1;  // In one term. There is no time window, because a failing read can be slow.
 
 using MemberStates = std::map<std::string, MemberState>;
 
@@ -191,8 +190,8 @@ void Supervisor::report_state(ServerLog& log, const ExecutorState& state) {
       std::min(catalog_server_->get_stall_s(), runner_->get_committing_duration_s()) > Election::kResignTimeoutS ||
       get_monotonic_s() > unreachable_since_s_ + kUnreachableTimeoutS;
   server.is_disk_full = directory_.is_disk_full();
-  if (state.order.kind != OrderKind::lead) log.reset_wal_read_error_count();
-  server.has_unreadable_wal = log.get_wal_read_error_count() > kMaxWalReadErrorCount;
+  if (state.order.kind != OrderKind::lead) log.get_wal_read_errors().clear();
+  server.has_unreadable_wal = log.get_wal_read_errors().has_lasting_error();
   server.forbids_creation = server.is_empty && has_catalog_existed();
   server.unreachable_names = watchdog_->list_unreachable_members();
   verifier_.record_copy_number(server.copy_number);
