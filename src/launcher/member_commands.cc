@@ -25,6 +25,21 @@ Status command_member(const std::filesystem::path& directory, const std::string&
   return run(members, *node);
 }
 
+// A switchover restarts the primary, so commits would stop until another member had recovered. A member that has
+// stalled, or is still recovering at the timeout, must not prevent the switchover.
+void wait_for_recovering_members(const Members& members, const std::string& successor) {
+  for (const double deadline_s = get_monotonic_s() + kSwitchoverTimeoutS; get_monotonic_s() < deadline_s;
+       sleep_for(kUpdateIntervalS)) {
+    const std::map<std::string, MemberState> states = members.get_states();
+    const auto own = states.find(successor);
+    if (own == states.end() || !own->second.is_current || own->second.is_primary) return;
+    const bool has_primary = std::ranges::any_of(states, [](const auto& entry) { return entry.second.is_primary; });
+    const bool has_recovering_member = std::ranges::any_of(
+        states, [](const auto& entry) { return !entry.second.is_current && entry.second.stall_count == 0; });
+    if (!has_primary || !has_recovering_member) return;
+  }
+}
+
 Result<MemberState> request_switchover(const Members& members, const NodeConfig& node) {
   for (const double deadline_s = get_monotonic_s() + kSwitchoverRetryS;; sleep_for(kUpdateIntervalS)) {
     Result<MemberState> state = members.call<MemberState>(node, "/switchover");
@@ -149,6 +164,7 @@ Status check_retained_members(const ClusterConfig& config, const std::vector<Nod
 
 Status switch_primary(const std::filesystem::path& directory, const std::string& name) {
   return command_member(directory, name, [&](const Members& members, const NodeConfig& node) -> Status {
+    wait_for_recovering_members(members, name);
     MemberState state = FTA_TRY(request_switchover(members, node));
     const double deadline_s = get_monotonic_s() + kSwitchoverTimeoutS;
     while (!state.is_primary) {

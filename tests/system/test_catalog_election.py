@@ -1,5 +1,6 @@
 """Switchovers, five members, and changes of the catalog's members."""
 
+import concurrent.futures
 import os
 import signal
 import time
@@ -8,6 +9,7 @@ import pytest
 
 from catalog_harness import MEMBERS, OBSERVATION_S, signal_processes, start_catalog
 from harness import wait_until
+from test_page_guard import install_wrapper
 
 
 def test_switchovers_lose_no_commit(catalog):
@@ -24,6 +26,29 @@ def test_switchover_works_while_the_third_member_is_down(catalog):
         catalog.run_fta("cluster", "switchover", standby)
     assert catalog.wait_for_leader("catalog") == standby
     catalog.check_rows()
+
+
+def test_switchover_waits_while_the_third_member_recovers(make_cluster):
+    bin_directory = make_cluster().directory
+    hold_path = bin_directory / "hold"
+    install_wrapper(bin_directory, f'while [ "$1" = -D ] && [ -e {hold_path} ]; do sleep 0.1; done\n'
+                                   'exec "$server" "$@"')
+    catalog = start_catalog(make_cluster().directory, postgresql_bin_directory=bin_directory)
+    _, standby, other = catalog.get_roles()
+    catalog.kill(other)
+    hold_path.touch()
+    start_count = catalog.read_log(other).count("this member is follower")
+    catalog.start(other)
+    wait_until(lambda: catalog.read_log(other).count("this member is follower") > start_count)
+    expected_count = catalog.read_log(standby).count("this member is candidate")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        switchover = executor.submit(catalog.run_fta, "cluster", "switchover", standby)
+        time.sleep(OBSERVATION_S)
+        candidacy_count = catalog.read_log(standby).count("this member is candidate")
+        hold_path.unlink()
+        switchover.result()
+    assert candidacy_count == expected_count
+    assert catalog.wait_for_leader("catalog") == standby
 
 
 def test_switchover_to_a_member_that_has_not_caught_up_is_refused(catalog):
