@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "catalog_member/copy_origin.h"
 #include "catalog_member/transaction_statuses.h"
@@ -63,7 +64,9 @@ void Verifier::set_situation(CopyStatus copy_status, bool is_primary, bool has_p
   state_.copy_status = copy_status;
   state_.is_primary = is_primary;
   has_primary_ = has_primary;
-  if (has_primary) ignores_absent_members_ = false;
+  if (!has_primary) return;
+  ignores_absent_members_ = false;
+  trusted_until_s_ = std::min(trusted_until_s_, get_monotonic_s());
 }
 
 void Verifier::record_copy_number(int64_t copy_number) {
@@ -71,6 +74,7 @@ void Verifier::record_copy_number(int64_t copy_number) {
   if (std::exchange(copy_number_, copy_number) == copy_number) return;
   is_origin_known_ = false;
   verified_at_s_.reset();
+  trusted_until_s_ = 0;
   state_.copy_status = CopyStatus::absent;
 }
 
@@ -99,6 +103,7 @@ void Verifier::trust_member(const std::string& name) {
     needs_witness_ = false;
     if (const Status status = save_origin(false); !status) spdlog::warn("{}", status.error().message);
     verified_at_s_ = get_monotonic_s();
+    trusted_until_s_ = std::numeric_limits<double>::infinity();
     state_.damage.clear();
     state_.dispute.clear();
     disputed_ids_ = {};
@@ -194,6 +199,7 @@ std::optional<PassPlan> Verifier::plan_pass() {
 }
 
 void Verifier::verify_if_due(const std::stop_token& stop) {
+  const double started_at_s = get_monotonic_s();
   std::optional<PassPlan> plan = plan_pass();
   if (!plan) return;
   plan->on_difference = [this](const Comparison& comparison) {
@@ -209,7 +215,6 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
   // Only this thread assigns periodic_pass_stop_.
   std::stop_source pass_stop = periodic_pass_stop_.stop_possible() ? periodic_pass_stop_ : std::stop_source();
   const std::stop_callback forward_stop(stop, [&] { pass_stop.request_stop(); });
-  const double started_at_s = get_monotonic_s();
   const Result<PassOutcome> outcome = options_.run_pass(*plan, pass_stop.get_token());
   if (pass_stop.stop_requested()) return;
   if (!outcome) {
@@ -218,6 +223,8 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
   } else if (outcome->verdict == Verdict::damaged && is_repeated_difference(outcome->difference)) {
     record_outcome({.verdict = Verdict::intact, .shared_damage = outcome->reason, .difference = outcome->difference},
                    started_at_s);
+  } else if (outcome->verdict == Verdict::damaged && is_trusted_damage(*plan, *outcome, started_at_s)) {
+    record_outcome({.verdict = Verdict::undecided}, started_at_s);
   } else if (outcome->verdict == Verdict::damaged) {
     record_damage(outcome->reason, outcome->difference);
   } else {
@@ -230,6 +237,12 @@ void Verifier::verify_if_due(const std::stop_token& stop) {
 bool Verifier::is_repeated_difference(const Difference& difference) const {
   const std::lock_guard lock(mutex_);
   return state_.is_primary && !replaced_difference_.empty() && replaced_difference_ == difference;
+}
+
+// A pass without a primary finds the damage again that the operator has accepted, and does not count it as shared.
+bool Verifier::is_trusted_damage(const PassPlan& plan, const PassOutcome& outcome, double started_at_s) const {
+  const std::lock_guard lock(mutex_);
+  return !plan.has_primary && outcome.difference.empty() && started_at_s <= trusted_until_s_;
 }
 
 void Verifier::record_failure(const Error& error) {

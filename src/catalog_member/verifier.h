@@ -53,6 +53,7 @@ class Verifier {
   void verify_if_due(const std::stop_token& stop);
   std::optional<PassPlan> plan_pass();
   bool is_repeated_difference(const Difference& difference) const;
+  bool is_trusted_damage(const PassPlan& plan, const PassOutcome& outcome, double started_at_s) const;
   void record_failure(const Error& error);
   Status save_origin(bool has_witness);
   void record_outcome(const PassOutcome& outcome, double started_at_s);
@@ -71,6 +72,7 @@ class Verifier {
   Difference damage_difference_;                       // That belongs to state_.damage.
   Difference replaced_difference_;  // How the previous copy differed from the others, if it was cloned for that.
   double damaged_at_s_ = 0;
+  double trusted_until_s_ = 0;  // When there was first a primary after trust_member. Infinite until then.
   int failed_pass_count_ = 0;
   double periodic_pass_at_s_ = 0;
   double earliest_pass_at_s_ = 0;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
+
 #include "catalog_member/copy_origin.h"
 #include "common/clock.h"
 #include "common/random.h"
@@ -72,6 +74,72 @@ TEST_F(ClonedVerifierTest, StandbyWithARepeatedDifferenceIsDamaged) {
 TEST_F(ClonedVerifierTest, PrimaryWithAnotherDifferenceOfTheSameDescriptionIsDamaged) {
   ASSERT_EQ(describe_difference(make_difference(1)), describe_difference(make_difference(2)));
   EXPECT_EQ(verify_clone(make_difference(2), /*is_primary=*/true).damage, "it differs");
+}
+
+// Each pass of member `a` finds structural damage, and ends only when the test lets it. There is no primary at first.
+class TrustedVerifierTest : public testing::Test {
+ protected:
+  TrustedVerifierTest() {
+    std::filesystem::create_directories(directory_);
+    verifier_.emplace(
+        VerifierOptions{.name = "a",
+                        .data_directory = directory_,
+                        .get_members =
+                            [this] {
+                              return std::map<std::string, ConnectionParameters>{{"a", {{"host", directory_}}}};
+                            },
+                        .get_peer_states = [] { return PeerStates(); },
+                        .run_pass =
+                            [this](const PassPlan&, const std::stop_token& stop) {
+                              for (++started_count_; finished_count_ < started_count_ && !stop.stop_requested();)
+                                sleep_for(0.01);
+                              return PassOutcome{.verdict = Verdict::damaged, .reason = "a commit is lost"};
+                            }});
+    verifier_->set_situation(CopyStatus::comparable, false, false);
+    wait_for_pass_start();
+    EXPECT_FALSE(finish_pass().is_verified);
+    verifier_->trust_member("a");
+  }
+  ~TrustedVerifierTest() override {
+    verifier_.reset();
+    std::filesystem::remove_all(directory_);
+  }
+
+  // Returns the state after the running pass, once the next one has started.
+  VerificationState finish_pass() {
+    ++finished_count_;
+    wait_for_pass_start();
+    return verifier_->get_state();
+  }
+
+  void set_has_primary(bool has_primary) { verifier_->set_situation(CopyStatus::comparable, has_primary, has_primary); }
+
+ private:
+  void wait_for_pass_start() const {
+    for (const double deadline_s = get_monotonic_s() + 30; started_count_ == finished_count_; sleep_for(0.01)) {
+      ASSERT_LT(get_monotonic_s(), deadline_s);
+    }
+  }
+
+  const std::filesystem::path directory_ = testing::TempDir() + generate_random_id();
+  std::atomic<int> started_count_ = 0;
+  std::atomic<int> finished_count_ = 0;
+  std::optional<Verifier> verifier_;
+};
+
+TEST_F(TrustedVerifierTest, OnlyAPassThatStartsWithAPrimaryRevokesTheTrust) {
+  EXPECT_TRUE(finish_pass().is_verified);  // It started before trust_member.
+  EXPECT_TRUE(finish_pass().is_verified);  // It started after trust_member.
+  set_has_primary(true);
+  EXPECT_TRUE(finish_pass().is_verified);  // It started before the promotion.
+  EXPECT_EQ(finish_pass().damage, "a commit is lost");
+}
+
+TEST_F(TrustedVerifierTest, TrustDoesNotCoverALaterElection) {
+  set_has_primary(true);
+  set_has_primary(false);
+  EXPECT_TRUE(finish_pass().is_verified);  // It started before trust_member.
+  EXPECT_EQ(finish_pass().damage, "a commit is lost");
 }
 
 }  // namespace
