@@ -42,6 +42,14 @@ Result<WalComparison> compare_wal(const fs::path& wal_directory, const TimelineH
   return comparison;
 }
 
+// Returns the segments of `base` that are known to be complete: pg_basebackup pads the last one that it receives.
+std::vector<SegmentFile> list_complete_base_segments(const fs::path& base) {
+  if (!fs::exists(base / "pg_wal")) return {};
+  std::vector<SegmentFile> files = list_segment_files(base / "pg_wal");
+  if (!files.empty()) files.pop_back();
+  return files;
+}
+
 // Checks that the newest base backup lies in `history`, and that the WAL from it to `resume_index` is complete.
 Status check_continuity(const fs::path& chain, const TimelineHistory& history, const WalComparison& comparison,
                         int64_t resume_index) {
@@ -51,7 +59,9 @@ Status check_continuity(const fs::path& chain, const TimelineHistory& history, c
     if (range.end_lsn > history.get_end_lsn(range.timeline) || comparison.foreign_timelines.contains(range.timeline)) {
       return make_error(ErrorCode::corrupt, "{} is not in the primary's history", base.string());
     }
-    index = get_last_segment_index(range.end_lsn);
+    // In a chain of release 0d23ab8, wal/ starts with the base backup's last segment, which can lie after its end.
+    const int64_t end_index = get_last_segment_index(range.end_lsn);
+    index = find_first_incomplete_segment(list_complete_base_segments(base), history, end_index).index;
   }
   const Segment incomplete = find_first_incomplete_segment(comparison.shared_files, history, index);
   if (incomplete.index >= resume_index) return {};

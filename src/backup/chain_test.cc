@@ -99,6 +99,15 @@ TEST_F(Chain, EndsAtAGap) {
   EXPECT_THAT(continue_chain(), HasSubstr("lacks the segment 000000040000000000000003"));
 }
 
+// Release 0d23ab8 started a chain's WAL with the last segment that pg_basebackup had received.
+TEST_F(Chain, ContinuesIfOnlyItsBaseBackupHasACompleteCopyOfASegment) {
+  fs::rename(chain_ / "wal/000000010000000000000002", base_ / "pg_wal/000000010000000000000002");
+  write_segment("000000010000000000000003.partial");
+  EXPECT_THAT(continue_chain(), HasSubstr("lacks the segment 000000010000000000000002"));  // It can be only padded.
+  fs::copy_file(chain_ / "wal/000000010000000000000003.partial", base_ / "pg_wal/000000010000000000000003");
+  EXPECT_EQ(continue_chain(), "");
+}
+
 // Its segments have valid records of 24 bytes. The base backup needs only segment 2, and timeline 4 forks after the
 // first record of segment 3.
 class Restore : public Chain {
