@@ -14,3 +14,6 @@ as does any overwrite on a copy-on-write file system.
 **Test.** `test_node_restarts_while_the_cluster_directory_is_full`.
 
 **Still open.** The cases under Cost. That test has an expected failure for a changed configuration.
+
+An independent test of the fix, run by a model, found that an unchanged inventory with a new modification time counts as a change too, because
+`ftad.json` records that time. No fix has been tried.
