@@ -29,3 +29,5 @@ These alternatives were run against the stub and rejected:
 **Test.** `test_recursive_download_waits_for_a_recall` in `tests/system/test_client_defects.py`, and the two expected failures
 after it. Their predecessor once passed by chance, for a cause that was not established. They exclude both candidates: no drive
 can bring the file back, and one silent omission in five runs suffices.
+
+The script that first showed this bug keeps every drive down and gives the clients 80 s. They now wait for the recall, so it ends in that timeout.
