@@ -16,3 +16,6 @@ restore reads both directories, but the continuity check read only `wal/`.
 **Test.** `Chain.ContinuesIfOnlyItsBaseBackupHasACompleteCopyOfASegment`. Writes during the base backup did not reproduce
 the failure with the release's programs. A preloaded library that delayed the end position between the two processes of
 `pg_basebackup` by 5 s did; with the fix, that chain was continued and restored.
+
+**A regression.** An independent test of the fix, run by a model, found that an unreadable `pg_wal` directory in the base backup kept the node from
+streaming. Its segments now count as absent. Test: `Chain.ContinuesIfTheSegmentsOfItsBaseBackupCannotBeListed`.

@@ -44,10 +44,13 @@ Result<WalComparison> compare_wal(const fs::path& wal_directory, const TimelineH
 
 // Returns the segments of `base` that are known to be complete: pg_basebackup pads the last one that it receives.
 std::vector<SegmentFile> list_complete_base_segments(const fs::path& base) {
-  if (!fs::exists(base / "pg_wal")) return {};
-  std::vector<SegmentFile> files = list_segment_files(base / "pg_wal");
-  if (!files.empty()) files.pop_back();
-  return files;
+  try {
+    std::vector<SegmentFile> files = list_segment_files(base / "pg_wal");
+    if (!files.empty()) files.pop_back();
+    return files;
+  } catch (const fs::filesystem_error&) {
+    return {};  // The chain's own WAL must then be complete.
+  }
 }
 
 // Checks that the newest base backup lies in `history`, and that the WAL from it to `resume_index` is complete.

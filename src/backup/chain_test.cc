@@ -108,6 +108,13 @@ TEST_F(Chain, ContinuesIfOnlyItsBaseBackupHasACompleteCopyOfASegment) {
   EXPECT_EQ(continue_chain(), "");
 }
 
+TEST_F(Chain, ContinuesIfTheSegmentsOfItsBaseBackupCannotBeListed) {
+  fs::remove_all(base_ / "pg_wal");
+  fs::create_symlink("pg_wal", base_ / "pg_wal");
+  write_segment("000000010000000000000003.partial");
+  EXPECT_EQ(continue_chain(), "");
+}
+
 // Its segments have valid records of 24 bytes. The base backup needs only segment 2, and timeline 4 forks after the
 // first record of segment 3.
 class Restore : public Chain {

@@ -3,18 +3,17 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <ext/stdio_filebuf.h>
 #include <iostream>
+#include <set>
 
 #include "page_guard/page_table.h"
 
 namespace fta::catalog_member {
 namespace {
 
-// Several streams can fail in turn, each at its own offset.
-constexpr size_t kMaxWalReadErrorCount = 12;
-constexpr int kMinLastingErrorCount = 4;
+constexpr size_t kMaxWalReadErrorCount = 8;
+constexpr size_t kMaxLastingPositionCount = 2;  // Streams can fail in turn, in different files.
 
 std::string strip_line_prefix(const std::string& line) { return line.substr(line.find("] ") + 2); }
 
@@ -28,9 +27,8 @@ void WalReadErrors::record_error(std::string message) {
 
 bool WalReadErrors::has_lasting_error() const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(latest_messages_, [&](const std::string& message) {
-    return std::ranges::count(latest_messages_, message) >= kMinLastingErrorCount;
-  });
+  return latest_messages_.size() == kMaxWalReadErrorCount &&
+         std::set(latest_messages_.begin(), latest_messages_.end()).size() <= kMaxLastingPositionCount;
 }
 
 void WalReadErrors::clear() {

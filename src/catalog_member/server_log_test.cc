@@ -34,16 +34,17 @@ TEST(ServerLog, FindsUnreadableWal) {
 TEST(WalReadErrors, SporadicErrorsAreNotLasting) {
   WalReadErrors errors;
   for (int index = 0; index < 100; ++index) {
-    errors.record_error("offset " + std::to_string(index % 7));
+    // Retries begin at the start of the segment, so half of the errors can be at one position.
+    errors.record_error("offset " + std::to_string(index % 2 == 0 ? 0 : index));
     EXPECT_FALSE(errors.has_lasting_error());
   }
 }
 
 TEST(WalReadErrors, StreamsThatFailInTurnAreLasting) {
   WalReadErrors errors;
-  for (int index = 0; index < 10; ++index) {
+  for (int index = 0; index < 8; ++index) {
     EXPECT_FALSE(errors.has_lasting_error());
-    errors.record_error("offset " + std::to_string(index % 3));
+    errors.record_error("offset " + std::to_string(index % 2));
   }
   EXPECT_TRUE(errors.has_lasting_error());
   errors.clear();
