@@ -8,9 +8,9 @@ had no copy to compare with, and was verified as a sole copy. The two differed i
 **Cause:** Only a pass that is planned with a primary counts such damage as shared. One that began before `trust-member`, or between it and the promotion,
 found the accepted damage again. The copies differed because the row had its hint bit in only some of them, which the test left to chance.
 
-**Fix:** The trusted member ignores the damage that such a pass finds, unless the others outvote it. The system test now gives
-every copy the same page and the same checkpoint.
+**Fix:** The trusted member ignores the damage that such a pass finds, unless the others outvote it.
 
 **Cost:** Damage that arises between `trust-member` and the promotion is found one pass later.
 
-**Test:** `TrustedVerifierTest` in `src/catalog_member/verifier_test.cc`.
+**Test:** `TrustedVerifierTest` in `src/catalog_member/verifier_test.cc`. The system test is unchanged: a version that gave every copy
+the same page was weaker, as an independent review by a model found.

@@ -80,19 +80,10 @@ def test_commit_that_every_copy_has_lost_causes_no_repeated_clones(make_cluster)
 
     catalog = start_catalog(make_cluster().directory, catalog_verify_interval_s=1)
     (transaction_id,), = catalog.query_catalog("INSERT INTO public.probe VALUES (-1) RETURNING xmin::text::bigint")
-    primary, *standbys = catalog.get_roles()
-    for name in standbys:
-        catalog.wait_for_replay(name)
-    pages = {name: Page(catalog.get_member(name).find_relation_path("public.probe"), 0) for name in MEMBERS}
-    # A pass can set the row's hint bit in some copies only, which would keep the row. So all members restart from one
-    # checkpoint, and with the primary's page.
-    catalog.get_member(primary).query("CHECKPOINT")
-    for name in standbys:
-        catalog.wait_for_replay(name)
-        catalog.get_member(name).query("CHECKPOINT")
+    for name in MEMBERS:
+        catalog.write_checkpoints(name)
     catalog.kill_all()
     for name in MEMBERS:
-        pages[name].write(pages[primary].read())
         catalog.get_member(name).locate_commit_bit(transaction_id).clear()
     catalog.start(*MEMBERS)
     wait_until(lambda: all("is damaged" in node["detail"] for node in catalog.get_nodes("catalog", True)))

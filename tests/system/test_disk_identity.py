@@ -143,7 +143,8 @@ def test_intact_file_is_no_longer_lost_once_a_part_of_its_tape_returns(cluster):
         cluster.wait_for_locality(intact_paths, ["UNAVAILABLE"], timeout_s=5)
 
 
-def test_replaced_library_is_rewritten_and_its_previous_disk_is_refused(cluster):
+@pytest.mark.parametrize("repeats_after_admission", [False, True])
+def test_replaced_library_is_rewritten_and_its_previous_disk_is_refused(cluster, repeats_after_admission):
     contents = write_evicted_files(cluster, "/early")
     previous_disk = cluster.library_directories[0].rename(cluster.directory / "previous")
     wait_for_disk_alarms(cluster, "library-0")
@@ -151,7 +152,8 @@ def test_replaced_library_is_rewritten_and_its_previous_disk_is_refused(cluster)
         replace_disk(cluster, "library-0")
     contents |= write_evicted_files(cluster, "/late")
     check_repair(cluster, contents)
-    replace_disk(cluster, "library-0")  # After the admission, so it stays pending.
+    if repeats_after_admission:
+        replace_disk(cluster, "library-0")  # It stays pending.
     copies = [get_copies(cluster, path) for path in contents]
     with unmount(cluster.directory, "library-0"):
         previous_disk.rename(cluster.library_directories[0])
