@@ -16,3 +16,5 @@ file did not fit. It now tests the smallest, and leaves reserved tapes out befor
 results: a claim postpones the files that exceed its tape, which empties the queue and resets its minimum.
 
 **Test.** `src/scheduler/repack_starter_test.cc` and `tests/system/test_reclaim_progress.py`.
+
+The script that first showed this bug no longer passes its set-up, which waits until ingest has filled all three large tapes. The fix keeps one of them free.
