@@ -276,8 +276,9 @@ def test_unknown_name_changes_nothing(shared_cluster):
 def test_every_operator_call_needs_the_admin_scope(shared_cluster):
     header = (REPOSITORY_DIRECTORY / "src/catalog/admin_operations.h").read_text()
     functions = set(re.findall(r"FTA_OPERATION\((\w+)", header)) - {"get_directory_usage"}
-    functions.remove("list_erase_permits")  # A step of `tape disable`, without a route.
-    assert shared_cluster.request("POST", "/api/admin/list_erase_permits", json={}).status_code == 405
+    for function in ("list_erase_permits", "list_restricted_names"):  # Only nodes call these, so they have no route.
+        functions.remove(function)
+        assert shared_cluster.request("POST", f"/api/admin/{function}", json={}).status_code == 405
     user_token = shared_cluster.create_token("eve", "storage.modify:/", "storage.read:/", "storage.stage:/")
     for function in [*functions, "audit", "status", "delete_stage_request", "list_nodes", "get_traffic"]:
         for token, expected_status in (("", 401), (user_token, 403)):
